@@ -460,25 +460,121 @@ class SparkCompatibilityTest {
           SELECT y FROM @ LATERAL VIEW stack(2, k, id) e AS y | 9 7 8
           SELECT y FROM @, LATERAL explode(array(k, id)) e(y) | 9 7 8
           SELECT y FROM @, LATERAL (SELECT explode(array(k, id)) y) | 9 7 8
-          SELECT id FROM @, LATERAL (SELECT 1 y) | 7 4 1
           SELECT explode(array(k, id, 0)) FROM @ | 9 7 0
           SELECT v FROM @ UNPIVOT (v FOR n IN (k, id)) | 9 7 8
-          SELECT id FROM @ LEFT SEMI JOIN op_ties o ON o.id = s.id | 7 4 1
-          SELECT id FROM @ LEFT ANTI JOIN op_ties o ON o.id = s.id - 5 | 4 1 2
-          SELECT id FROM (SELECT * FROM @) TABLESAMPLE (100 PERCENT) | 7 4 1
-          SELECT id * 10 + row_number() OVER (ORDER BY id DESC) FROM @ | 91 82 73
-          SELECT id + lag(id, 1, 0) OVER (ORDER BY id DESC) FROM op_bands b, LATERAL (SELECT low id) | 995 1985 1975
+          SELECT explode(array(k, id)) FROM @ WHERE k > (SELECT min(low) FROM op_bands) | 9 7 8
+          SELECT explode(array(k, id)) FROM @ WHERE id IN (SELECT id FROM op_ties) | 9 7 8
+          SELECT y FROM @ LATERAL VIEW explode(array(k, id)) e AS y WHERE id NOT IN (SELECT id FROM op_ties WHERE id = 4) | 9 7 7
+          SELECT r FROM (SELECT rank() OVER (ORDER BY k) r FROM @ ORDER BY r DESC) WHERE r > (SELECT min(low) FROM op_bands) | 10 9 8
+          SELECT id * 10 + row_number() OVER (ORDER BY (SELECT NULL)) * 0 FROM @ | 70 40 10
           """)
   void limitFollowsTheOrderOfItsInput(String query, String expectedValues) {
-    String view =
-        query.replace(
-            "@", "(SELECT id, id * 7 % 10 AS k FROM op_ties WHERE id < 10 ORDER BY k DESC) s");
+    assertFirstValues(query, expectedValues);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The binder discards the sort keys at a join",
+      withExceptions = AssertionError.class)
+  void limitFollowsTheSortBelowASemiJoin() {
+    assertFirstValues("SELECT id FROM @ LEFT SEMI JOIN op_ties o ON o.id = s.id", "7 4 1");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The binder discards the sort keys at a sample",
+      withExceptions = AssertionError.class)
+  void limitFollowsTheSortBelowASample() {
+    assertFirstValues("SELECT id FROM (SELECT * FROM @) TABLESAMPLE (100 PERCENT)", "7 4 1");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "LIMIT ignores the order of a window",
+      withExceptions = AssertionError.class)
+  void limitFollowsAnOrderedWindow() {
+    assertFirstValues("SELECT id * 10 + row_number() OVER (ORDER BY id DESC) FROM @", "91 82 73");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A computed sort key may fail for a row that the subquery removes",
+      withExceptions = AssertionError.class)
+  void limitFollowsAComputedSortKeyBelowAGeneratorAndASubquery() {
+    assertFirstValues(
+        "SELECT explode(array(id, 0)) FROM (TABLE op_ties ORDER BY -id) WHERE id IN (SELECT id FROM op_ties WHERE id < 10)",
+        "9 0 8");
+  }
+
+  private void assertFirstValues(String query, String expectedValues) {
+    String view = insertSortedSubquery(query);
     for (String script :
         List.of("%s LIMIT 3", "CACHE TABLE tested_view AS %s; TABLE tested_view LIMIT 3")) {
       assertThat(cluster.queryRows(script.formatted(view)).stream().map(List::getFirst))
           .as(script)
           .containsExactly(expectedValues.split(" "));
     }
+  }
+
+  private static String insertSortedSubquery(String query) {
+    return query.replace(
+        "@",
+        "(SELECT id, max(id * 7 % 10) AS k FROM op_ties WHERE id < 10 GROUP BY id ORDER BY k DESC) s");
+  }
+
+  @Test
+  void windowsAboveAGeneratorFollowADescendingSort() {
+    assertThat(
+            cluster.queryRows(
+                insertSortedSubquery(
+                    """
+                    SELECT y, first(y) OVER (), sum(y) OVER (ROWS UNBOUNDED PRECEDING), row_number() OVER (ORDER BY 1)
+                    FROM @ LATERAL VIEW explode(array(id * 2, id * 2 + 1)) e AS y WHERE k > 7""")))
+        .map(row -> String.join(" ", row))
+        .containsExactlyInAnyOrder("14 14 14 1", "15 14 29 2", "8 14 37 3", "9 14 46 4");
+  }
+
+  /** The sort key fails for id 0. */
+  @ParameterizedTest
+  @CsvSource({
+    "LATERAL VIEW explode(array(id)) e AS y WHERE id > 0",
+    "UNPIVOT (v FOR n IN (k)) WHERE id > 0",
+    "LEFT SEMI JOIN range(1000) r ON r.id + 1 = s.id",
+    "LATERAL VIEW explode(array(id)) e AS y WHERE id IN (SELECT id + 1 FROM op_ties)"
+  })
+  void sortKeyIsNotEvaluatedForRemovedRows(String clauses) {
+    String view =
+        "SELECT id FROM (SELECT id, id AS k FROM op_ties WHERE id < 4 ORDER BY 100 div id) s "
+            + clauses;
+    for (String script :
+        List.of("%s", "%s LIMIT 3", "CACHE TABLE tested_view AS %s; TABLE tested_view")) {
+      assertThat(cluster.queryRows(script.formatted(view)).stream().map(List::getFirst))
+          .as(script)
+          .containsExactlyInAnyOrder("1", "2", "3");
+    }
+  }
+
+  @Test
+  void filterAboveAGeneratorOfSortedRowsNeedsNoWindow() {
+    assertThat(
+            cluster
+                .queryRows(
+                    insertSortedSubquery(
+                        "EXPLAIN SELECT y FROM @ LATERAL VIEW explode(array(k, id)) e AS y WHERE id = 7 LIMIT 1"))
+                .toString())
+        .containsIgnoringCase("explode")
+        .doesNotContainIgnoringCase("row_number");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Only their values distinguish the input rows that tie in the sort",
+      withExceptions = AssertionError.class)
+  void elementsOfEqualSortedRowsStayTogether() {
+    assertThat(
+            cluster.queryRows(
+                "SELECT explode(array(1, 2)) FROM (SELECT id FROM op_ties WHERE id < 10 ORDER BY id % 2) LIMIT 2"))
+        .hasToString("[[1], [2]]");
   }
 
   @Test

@@ -7,6 +7,7 @@ import io.willow.sql.logical.Relation;
 import io.willow.sql.logical.RowOrders;
 import io.willow.sql.logical.SortKey;
 import io.willow.sql.syntax.RelationNode.BoundRelation;
+import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
@@ -18,16 +19,15 @@ public record BoundQuery(Relation relation, List<NamedColumn> columns, List<Sort
     this(relation, columns, List.of());
   }
 
-  /** Adds the order of the rows that a generator or a window derives from sorted rows. */
-  public BoundQuery refineSortOrder(ColumnAllocator allocator) {
-    return order.isEmpty() ? this : refineOrder(allocator);
-  }
-
-  /** Also follows a window that sorts all rows. */
-  BoundQuery refineOrder(ColumnAllocator allocator) {
-    return RowOrders.findRefinedOrder(relation, order, findOutputColumns(), allocator)
-            instanceof RowOrders.Ordered refined
-        ? withOrder(refined)
+  /** Adds the order of a generator or UNPIVOT above a sort, unless {@code order} contradicts it. */
+  public BoundQuery applyExpandedOrder(ColumnAllocator allocator) {
+    if (!RowOrders.expandsSortedRows(relation)) {
+      return this;
+    }
+    RowOrders.Ordered expanded =
+        RowOrders.deriveExpandedOrder(relation, findOutputColumns(), allocator);
+    return Collections.indexOfSubList(expanded.keys(), SortKey.removeRedundantKeys(order)) == 0
+        ? withOrder(expanded)
         : this;
   }
 

@@ -44,8 +44,7 @@ public record CacheLayout(
 
   /** {@code allocator} has bound {@code view} to {@code query}. */
   public static CacheLayout create(
-      BoundQuery bound, ParsedQuery view, PlanningContext context, ColumnAllocator allocator) {
-    BoundQuery query = bound.refineSortOrder(allocator);
+      BoundQuery query, ParsedQuery view, PlanningContext context, ColumnAllocator allocator) {
     List<Expression> values = new ArrayList<>();
     Map<String, String> properties = new TreeMap<>();
     if (RowOrders.hasRequestedOrder(query.relation(), allocator.getSharedDefinitions())) {
@@ -71,7 +70,9 @@ public record CacheLayout(
     }
     // A reader's join removes the sort that restoreQuery marks, so the keys include that order.
     Relation rows =
-        UnusedOrders.removeOrders(binder.getRelation(), Expressions.findColumns(values.stream()));
+        GeneratorFilters.pushFilters(
+            UnusedOrders.removeOrders(
+                binder.getRelation(), Expressions.findColumns(values.stream())));
     RowOrders.Ordered ordered =
         new RowOrders(allocator, List.of())
             .deriveOrder(
@@ -83,8 +84,8 @@ public record CacheLayout(
         values.add(key.column());
       }
     }
-    if (RowOrders.refinesOrder(rows, /* isSorted= */ false)) {
-      prefixes.add(CachedOrder.WINDOW_PREFIX);
+    if (RowOrders.expandsSortedRows(rows)) {
+      prefixes.add(CachedOrder.EXPANDED_PREFIX);
       values.add(Expressions.TRUE);
     }
     if (origin != RowOrigin.TABLES) {

@@ -57,7 +57,8 @@ final class FromBinder {
               case JoinedRelation join -> bindJoin(join, environment);
               case Sample sample ->
                   RandomFunctions.bindSample(
-                      sample, bindFrom(sample.input(), environment), environment);
+                      sample,
+                      new ExpressionBinder(bindFrom(sample.input(), environment), environment));
               case AliasedRelation alias ->
                   applyAlias(bindFrom(alias.input(), environment), alias, environment);
               case RelationNode.SharedRelation shared ->
@@ -135,7 +136,7 @@ final class FromBinder {
             applyAlias(
                 Generators.bindGenerator(function.call(), leftBinder), join.right(), environment);
         return new BoundQuery(
-            generated.relation(), Lists.concat(left.columns(), generated.columns()), left.order());
+            generated.relation(), Lists.concat(left.columns(), generated.columns()));
       }
       BoundQuery subquery = bindFrom(join.right(), environment.withOuter(leftBinder));
       Decorrelator.Result result =
@@ -153,7 +154,9 @@ final class FromBinder {
     BoundQuery joined =
         joinInputs(
             join, keepsSort ? left : removeSort(left), removeSort(right), conjuncts, environment);
-    return keepsSort ? new BoundQuery(joined.relation(), joined.columns(), left.order()) : joined;
+    return isProjection
+        ? new BoundQuery(joined.relation(), joined.columns(), left.order())
+        : joined;
   }
 
   private static BoundQuery removeSort(BoundQuery input) {

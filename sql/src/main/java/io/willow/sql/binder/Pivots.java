@@ -18,7 +18,6 @@ import io.willow.sql.logical.Expressions;
 import io.willow.sql.logical.Lists;
 import io.willow.sql.logical.Measure;
 import io.willow.sql.logical.Relation;
-import io.willow.sql.logical.SortKey;
 import io.willow.sql.syntax.ExpressionNode;
 import io.willow.sql.syntax.ExpressionNode.Alias;
 import io.willow.sql.syntax.ExpressionNode.ColumnName;
@@ -40,7 +39,6 @@ import java.util.stream.IntStream;
 /** Binds one PIVOT as filtered aggregates, or one UNPIVOT as an expansion. */
 final class Pivots {
   private final ExpressionBinder binder;
-  private final List<SortKey> inputOrder;
   private final List<Expression> consumed = new ArrayList<>();
 
   /** An untyped NULL has no column of its own, so only its name identifies it. */
@@ -52,9 +50,7 @@ final class Pivots {
   private final Map<ColumnReference, Expression> nullIfAbsentResults = new LinkedHashMap<>();
 
   Pivots(RelationNode input, Environment environment) {
-    BoundQuery rows = FromBinder.bindFrom(input, environment);
-    binder = new ExpressionBinder(rows, environment);
-    inputOrder = rows.order();
+    binder = new ExpressionBinder(FromBinder.bindFrom(input, environment), environment);
   }
 
   BoundQuery bindPivot(Pivot pivot) {
@@ -232,30 +228,18 @@ final class Pivots {
       }
       projections.add(projection);
     }
-    List<ColumnReference> columns =
-        new ArrayList<>(Lists.concat(keptColumns, Lists.concat(List.of(label), values)));
-    List<SortKey> order = passInputOrder(columns, projections);
-    Relation expanded = new Relation.Expand(binder.getRelation(), columns, projections);
+    Relation expanded =
+        new Relation.Expand(
+            binder.getRelation(),
+            Lists.concat(keptColumns, Lists.concat(List.of(label), values)),
+            projections);
     Expression hasValue =
         createCall(
             ScalarFunction.OR,
             Lists.map(values, value -> createCall(ScalarFunction.IS_NOT_NULL, value)));
     return new BoundQuery(
         Relation.Filter.create(expanded, unpivot.includesNulls() ? List.of() : List.of(hasValue)),
-        Lists.concat(kept, outputs),
-        order);
-  }
-
-  /** Adds the input's sort keys to {@code columns} and to each of {@code projections}. */
-  private List<SortKey> passInputOrder(
-      List<ColumnReference> columns, List<List<Expression>> projections) {
-    for (SortKey key : inputOrder) {
-      if (!columns.contains(key.column())) {
-        columns.add(key.column());
-        projections.forEach(projection -> projection.add(key.column()));
-      }
-    }
-    return inputOrder;
+        Lists.concat(kept, outputs));
   }
 
   private ColumnReference addOutput(String name, DataType type) {

@@ -161,12 +161,13 @@ public final class QueryBinder {
 
   /** Returns {@code query} with the order by which a LIMIT without an ORDER BY selects its rows. */
   private static BoundQuery deriveOrder(BoundQuery query, ColumnAllocator allocator) {
-    return RowOrders.readsOnlyLiterals(
-            allocator.getSharedDefinitions().hideExponentialCopies(query.relation()))
+    return query.order().isEmpty()
+            && RowOrders.readsOnlyLiterals(
+                allocator.getSharedDefinitions().hideExponentialCopies(query.relation()))
         ? query.withOrder(
             new RowOrders(allocator, List.of())
                 .deriveOrder(query.relation(), query.findOutputColumns()))
-        : query.refineOrder(allocator);
+        : query.applyExpandedOrder(allocator);
   }
 
   private static long readCount(

@@ -86,13 +86,13 @@ final class RandomFunctions {
         : result;
   }
 
-  static BoundQuery bindSample(Sample sample, BoundQuery input, Environment environment) {
-    ExpressionBinder binder = new ExpressionBinder(input, environment);
+  /** Binds TABLESAMPLE over the binder's relation. */
+  static BoundQuery bindSample(Sample sample, ExpressionBinder binder) {
     Expression random = hashRows(ScalarFunction.SEEDED_RANDOM, sample.seed(), sample, binder);
     binder.addFilter(
         createCall(
             ScalarFunction.LESS_THAN, random, new Literal(sample.fraction(), DataType.DOUBLE)));
-    return new BoundQuery(binder.getRelation(), binder.scope.columns(), input.order());
+    return new BoundQuery(binder.getRelation(), binder.scope.columns());
   }
 
   private static Expression hashRows(

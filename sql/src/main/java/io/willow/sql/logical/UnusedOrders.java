@@ -43,7 +43,8 @@ public final class UnusedOrders {
         removesSorts
             || isSort
             || (relation instanceof Relation.Join join
-                && !RowOrders.isLateralProjection(join.right()));
+                && !RowOrders.isLateralProjection(join.right())
+                && !RowOrders.preservesSort(join));
     return relation.mapInputs(input -> removeOrders(input, read, removesInputSorts));
   }
 }

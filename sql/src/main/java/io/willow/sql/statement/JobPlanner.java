@@ -175,7 +175,7 @@ final class JobPlanner {
   }
 
   JobPlan planResult(BoundQuery bound) {
-    BoundQuery query = bound.refineSortOrder(allocator);
+    BoundQuery query = bound.applyExpandedOrder(allocator);
     TimestampParameters.recordFlow(flow -> flow.addInstantUses(listValues(query)));
     boolean printsUtc = EvaluationMode.UTC.equals(context.getParameters().get(RESULT_TIME_ZONE));
     boolean hasNumericTimes = context.getParameters().containsKey(SqlPlanner.NUMERIC_TIMES);

@@ -65,6 +65,12 @@ def call_in_child(function, session: SparkSession = spark) -> str:
 
 
 class ValueTest(unittest.TestCase):
+    def test_observe_changes_no_rows(self) -> None:
+        create_key = F.udf(lambda: os.urandom(8).hex()).asNondeterministic()
+        first, second = (spark.range(3).select(create_key().alias("key")) for _ in range(2))
+        rows = first.observe("metrics", F.count("key")).union(second).collect()
+        self.assertEqual(len(set(rows)), 6)
+
     def assert_identity(self, create_function, values: list[str]) -> None:
         for value in values:
             with self.subTest(value):

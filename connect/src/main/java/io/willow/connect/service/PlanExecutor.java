@@ -56,8 +56,9 @@ final class PlanExecutor {
   private final ClientCall call;
   private final Plan request;
   private final FrameRecorder recorder;
+  private final SessionQueries queries;
+  private final PlanResolver resolver;
   private final Session settings;
-  private SessionQueries queries;
   private List<ExecutePlanResponse.ObservedMetrics> metrics = List.of();
 
   PlanExecutor(
@@ -82,26 +83,19 @@ final class PlanExecutor {
         PlanResolver.listObservations(request).isEmpty()
             ? recorded
             : recorded.withSharedStartTime();
+    resolver = new PlanResolver(queries, settings, recorder);
   }
 
   void executePlan() throws IOException {
-    Plan plan =
-        hasChangedSession()
-            ? request
-            : new PlanResolver(queries, settings, recorder).resolvePivots(request);
-    try {
-      // A write may change the rows that it observes, so their metrics come first.
-      if (!plan.getCommand().hasCreateDataframeView() && !plan.getCommand().hasSqlCommand()) {
-        queries = new ObservedRows(session, plan).storeRows(queries);
-        metrics = new PlanResolver(queries, settings, recorder).computeMetrics(plan);
-      }
-      switch (plan.getOpTypeCase()) {
-        case ROOT -> executeRelation(plan.getRoot());
-        case COMMAND -> executeCommand(plan);
-        default -> throw PlanErrors.createUnsupported(plan.getOpTypeCase());
-      }
-    } finally {
-      queries.freeRequestCaches();
+    Plan plan = hasChangedSession() ? request : resolver.resolvePivots(request);
+    // A write may change the rows that it observes, so their metrics come first.
+    if (!plan.getCommand().hasCreateDataframeView() && !plan.getCommand().hasSqlCommand()) {
+      metrics = resolver.computeMetrics(plan);
+    }
+    switch (plan.getOpTypeCase()) {
+      case ROOT -> executeRelation(plan.getRoot());
+      case COMMAND -> executeCommand(plan);
+      default -> throw PlanErrors.createUnsupported(plan.getOpTypeCase());
     }
   }
 

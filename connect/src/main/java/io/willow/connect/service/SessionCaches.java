@@ -16,16 +16,8 @@ import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import org.apache.spark.connect.proto.Plan;
 
-/**
- * Keeps the caches of a session up to date around the jobs of one request.
- *
- * @param requestCaches those of {@link ObservedRows}, which the session lacks
- */
-record SessionCaches(
-    ConnectSession session,
-    ClientCall call,
-    String requestId,
-    List<CachedViews.Entry> requestCaches) {
+/** Keeps the caches of a session up to date around the jobs of one request. */
+record SessionCaches(ConnectSession session, ClientCall call, String requestId) {
   /**
    * Stores the rows of each stale cache that {@code plan} reads. Returns {@code log} with the
    * caches that the job of {@code plan} is to use.
@@ -84,9 +76,7 @@ record SessionCaches(
   }
 
   private SessionLog readLatestCaches(SessionLog log) {
-    return log.withCachedViews(
-        new CachedViews(
-            Lists.concat(session.readLog(call).getCachedViews().entries(), requestCaches)));
+    return log.withCachedViews(session.readLog(call).getCachedViews());
   }
 
   private List<String> listStaleViews(SessionLog log, Plan plan) {

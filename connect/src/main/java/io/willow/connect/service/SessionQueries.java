@@ -41,7 +41,7 @@ record SessionQueries(
         backend,
         session.readLog(call),
         requestId,
-        new SessionCaches(session, call.createInnerCall(), requestId, List.of()),
+        new SessionCaches(session, call.createInnerCall(), requestId),
         /* startMillis= */ null);
   }
 
@@ -150,25 +150,6 @@ record SessionQueries(
 
   SessionQueries withLog(SessionLog newLog) {
     return new SessionQueries(backend, newLog, requestId, caches, startMillis);
-  }
-
-  /** Returns queries whose jobs read the stored {@code cache}, which the session lacks. */
-  SessionQueries addRequestCache(CachedViews.Entry cache) {
-    return new SessionQueries(
-        backend,
-        log.withCachedViews(
-            new CachedViews(Lists.concat(log.getCachedViews().entries(), List.of(cache)))),
-        requestId,
-        new SessionCaches(
-            caches.session(),
-            caches.call(),
-            requestId,
-            Lists.concat(caches.requestCaches(), List.of(cache))),
-        startMillis);
-  }
-
-  void freeRequestCaches() {
-    caches.requestCaches().forEach(cache -> backend.dropHiddenTable(cache.table()));
   }
 
   /** Returns queries whose jobs all have the current time. */

@@ -41,3 +41,17 @@ Found by a model that did not write the code.
 - **First attempt:** A nullable list. Level 8 encodes an absent list as empty, so snapshots failed during an upgrade. It is now a nullable record.
 - **Cost:** A level-9 component, with up to 8 KB for each finished job. A job with more, or one that ended below level 9, has none; a retry that depends on it is refused. Locks may name more than a job wrote, and the cache then keeps its rows.
 - **Test:** `CachedViewTest.retryKeepsTheRowsOfACacheAfterASkippedCreation`, `retryIgnoresASkippedCreationOfAnUnrelatedTable` and `retryIgnoresTheDropOfAnUnrelatedManagedTable`. All cases of `retryKeepsTheRowsOfACacheWhoseSourceWasReplacedUnderAnotherName` expect the cached rows again. `RetrySelectionTest.refusesToStoreACacheAgainAfterAWriterWithoutRecordedLocations`.
+
+## Writes to other rows, checks and upgrades
+
+Found by a model that did not write the code. All three were regressions.
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| A run cached day 1, its reader failed, and another file overwrote day 2. After a repair of day 1, the retry committed the old rows | Any write to the table counted as one to the cached rows | `CacheJobMatcher.listEffects` compares the row scopes of the retry's equal jobs. A disjoint write does not count. One that restricts the filter's columns to overlapping values, or replaces or drops the table, keeps the rows. Any other write to a filtered input refuses the retry |
+| A retry that added or removed a rename was refused | The check before the rename counted as a job that stores rows | A check runs again, unless a later job has stored the view |
+| After an upgrade, a write to an unrelated managed table refused the retry | Its job had recorded no locations | The run's last writer of a table has the locations of the retry's equal job |
+
+- **Cost:** A filtered cache and a later append, overwrite or `TRUNCATE` of the whole table now refuse the retry, although the stored rows may be right. The locks cannot tell a dynamic overwrite from a static one. A finished check is recognized by the end of its text, so removing its statement is still refused if that text exceeds 512 characters.
+- **Open:** If the locks cannot express the view's filter, any write to its table keeps the rows, and the retry misses a repair from outside the run. Test: `CachedViewTest.retrySeesARepairBesideAWriteThatTheCachedFilterExcludes`, expected to fail.
+- **Test:** `CachedViewTest.retryKeepsTheRowsOfACacheOnlyAfterAWriteToThem`, `retryAddsOrRemovesARenameWithItsCheck` and `RetrySelectionTest.refusesToStoreACacheAgainAfterAWriterWithoutRecordedLocations`.

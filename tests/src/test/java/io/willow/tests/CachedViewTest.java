@@ -511,6 +511,96 @@ class CachedViewTest {
     assertThat(cluster.queryRows("TABLE cached_copy")).containsExactly(List.of("3"));
   }
 
+  /** In {@code storage}, @ is a directory. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          USING parquet LOCATION '@' | INSERT OVERWRITE %s PARTITION (day = 2) VALUES (5) | 100
+          COMMENT 'managed' | INSERT OVERWRITE %s PARTITION (day = 2) VALUES (5) | 100
+          COMMENT 'managed' | INSERT OVERWRITE %s PARTITION (day = 1) VALUES (5) | -1
+          COMMENT 'managed' | CREATE OR REPLACE TABLE %s (amount INT, day INT) PARTITIONED BY (day) | -1
+          COMMENT 'managed' | SET spark.sql.sources.partitionOverwriteMode=dynamic; INSERT OVERWRITE %s SELECT 5, id + 1 FROM cached_source | cannot tell
+          COMMENT 'managed' | INSERT INTO %s SELECT 5, id + 1 FROM cached_source | cannot tell
+          """)
+  void retryKeepsTheRowsOfACacheOnlyAfterAWriteToThem(String storage, String writer, String expected)
+      throws IOException {
+    assertThat(retryAfterRepair(storage, "day = 1", writer)).contains(expected);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A retry knows only its own run's writers, and the filters that locks can express",
+      withExceptions = AssertionError.class)
+  void retrySeesARepairBesideAWriteThatTheCachedFilterExcludes() throws IOException {
+    assertThat(
+            retryAfterRepair(
+                "", "day % 2 = 1", "INSERT OVERWRITE %s PARTITION (day = 2) VALUES (5)"))
+        .isEqualTo("100");
+  }
+
+  /** Returns the sum that the retry commits after a repair of day 1, or the retry's error. */
+  private String retryAfterRepair(String storage, String filter, String writer) throws IOException {
+    Path directory = Files.createTempDirectory(cluster.getFilesDirectory(), "cached_days");
+    String table = directory.getFileName().toString();
+    cluster.queryRows(
+        "CREATE TABLE %1$s (amount INT, day INT) %2$s PARTITIONED BY (day)"
+            .formatted(table, storage.replace("@", directory + "_data")));
+    // The first insert orders the cache before the other file's writer.
+    String reader =
+        "INSERT INTO %1$s VALUES (-1, 1); CACHE TABLE c AS SELECT amount FROM %1$s WHERE %2$s; CREATE OR REPLACE TABLE cached_copy AS SELECT sum(absent) AS n FROM c"
+            .formatted(table, filter);
+    Files.writeString(directory.resolve("a.sql"), reader);
+    Files.writeString(directory.resolve("b.sql"), writer.formatted(table));
+    assertThat(cluster.tryCommand("run", directory, "--id", table).exitCode()).isNotZero();
+    cluster.queryRows("INSERT OVERWRITE %s PARTITION (day = 1) VALUES (100)".formatted(table));
+    Files.writeString(directory.resolve("a.sql"), reader.replace("absent", "amount"));
+    TestCluster.CommandResult retry = cluster.tryCommand("run", directory, "--id", table, "--retry-failed");
+    return retry.exitCode() == 0 ? cluster.queryRows("TABLE cached_copy").getFirst().getFirst() : retry.errors();
+  }
+
+  @Test
+  void unusedCheckOfACacheClosesNoDependencyCycle() throws IOException {
+    Path directory = Files.createDirectory(cluster.getFilesDirectory().resolve("cached_cycle"));
+    cluster.queryRows(
+        "CREATE TABLE cached_landing USING parquet LOCATION '%s_data' AS SELECT 1 AS id; CREATE TABLE cached_staging (id INT)"
+            .formatted(directory));
+    Files.writeString(
+        directory.resolve("a.sql"),
+        """
+        CACHE TABLE c AS TABLE cached_landing;
+        INSERT INTO cached_staging TABLE c;
+        INSERT INTO cached_staging TABLE cached_extra;
+        ALTER TABLE cached_staging RENAME TO cached_published
+        """);
+    Files.writeString(
+        directory.resolve("b.sql"),
+        "DROP TABLE cached_landing; CREATE TABLE cached_extra AS SELECT 2 AS id");
+    cluster.runCommand("run", directory);
+    assertThat(cluster.queryRows("SELECT sum(id) FROM cached_published")).containsExactly(List.of("3"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void retryAddsOrRemovesARenameWithItsCheck(boolean isAdded) throws IOException {
+    Path directory = Files.createTempDirectory(cluster.getFilesDirectory(), "moved");
+    String table = directory.getFileName().toString();
+    cluster.queryRows(
+        "CREATE TABLE %1$s USING parquet LOCATION '%2$s_data' AS SELECT 1 AS id; CREATE TABLE %1$s_a (id INT)"
+            .formatted(table, directory));
+    String start = "CACHE TABLE c AS TABLE %1$s; INSERT INTO %1$s_a TABLE c;".formatted(table);
+    String rename = "ALTER TABLE %1$s_a RENAME TO %1$s_b;".formatted(table);
+    String audit = isAdded ? "INSERT INTO cached_times SELECT now();" : "";
+    String reader = "CREATE OR REPLACE TABLE cached_copy AS SELECT count(%s) AS n FROM c";
+    Path file = directory.resolve("a.sql");
+    Files.writeString(file, start + (isAdded ? "" : rename) + audit + reader.formatted("absent"));
+    assertThat(cluster.tryCommand("run", file, "--id", table).exitCode()).isNotZero();
+    Files.writeString(file, start + (isAdded ? rename : "") + audit + reader.formatted("id"));
+    cluster.runCommand("run", file, "--id", table, "--retry-failed");
+    assertThat(cluster.queryRows("TABLE cached_copy")).containsExactly(List.of("1"));
+  }
+
   /** Retries a failed reader of the cached table {@code name}, which {@code writer} followed. */
   private TestCluster.CommandResult retryAfterWriter(String name, String writer)
       throws IOException {

@@ -8,6 +8,7 @@ import io.willow.sql.parser.StatementParser;
 import io.willow.sql.parser.StatementSplitter;
 import io.willow.sql.parser.StatementSplitter.Part;
 import io.willow.sql.parser.StatementTokens;
+import io.willow.sql.session.CacheOwner;
 import io.willow.sql.session.CachedViews;
 import io.willow.sql.session.Session;
 import io.willow.sql.session.TableScope;
@@ -15,9 +16,11 @@ import io.willow.sql.syntax.SourceText;
 import io.willow.sql.syntax.Statement;
 import java.nio.CharBuffer;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
@@ -42,6 +45,10 @@ public record Script(
     boolean onlyChangesSession) {
   /** Saves parsing the jobs of the scripts that cannot cache a view. */
   private static final Pattern CACHE_KEYWORD = Pattern.compile("(?i)\\bcache\\b");
+
+  private static final String CHECK_PREFIX = "CACHE LAZY TABLE ";
+  private static final Pattern CHECK_STATEMENT =
+      Pattern.compile(CHECK_PREFIX + "(\\w++|(`[^`]*+`)++)\\z");
 
   private static final int MAX_TOTAL_JOB_CHARACTERS = 16 << 20;
 
@@ -215,7 +222,9 @@ public record Script(
         return whole;
       }
       return new Script(
-          builder.jobs.isEmpty() ? wholeText : builder.jobs,
+          builder.jobs.isEmpty()
+              ? wholeText
+              : scope.owner() == CacheOwner.RUN ? removeUnusedChecks(builder.jobs) : builder.jobs,
           builder.caches.listTables(),
           builder.initialViews,
           builder.session.getCachedViews(),
@@ -223,6 +232,33 @@ public record Script(
     } catch (WillowException invalid) {
       return whole;
     }
+  }
+
+  /**
+   * A run's caches end with their file, so a check matters only to a later job that stores the same
+   * view. Any other would lock the view's inputs for nothing, which can close a dependency cycle.
+   */
+  private static List<Job> removeUnusedChecks(List<Job> jobs) {
+    Set<String> laterTables = new HashSet<>();
+    List<Job> retained = new ArrayList<>();
+    for (Job job : jobs.reversed()) {
+      if (job.cachedViews.findTarget() instanceof CachedViews.Entry target) {
+        if (target.isCheckOnly() && !laterTables.contains(target.table())) {
+          continue;
+        }
+        laterTables.add(target.table());
+      }
+      retained.add(job);
+    }
+    return List.copyOf(retained.reversed());
+  }
+
+  /**
+   * Returns whether {@code sql}, the text of a job whose target is a cache's hidden table, only
+   * checks the stored rows. The result is false for a truncated text.
+   */
+  public static boolean isCacheCheck(String sql) {
+    return CHECK_STATEMENT.matcher(sql).find();
   }
 
   /** Returns the text of a job without its position in the script, except for white space. */
@@ -321,7 +357,7 @@ public record Script(
     private void addCacheJob(CachedViews cachedViews, Part cause) {
       CachedViews.Entry target = requireNonNull(cachedViews.findTarget());
       String text =
-          (target.isCheckOnly() ? "CACHE LAZY TABLE " : "CACHE TABLE ")
+          (target.isCheckOnly() ? CHECK_PREFIX : "CACHE TABLE ")
               + TableScope.quoteName(target.listNameParts().getLast());
       Part part = new Part(text, cause.line(), cause.column());
       addJob(() -> part, 1, cachedViews);

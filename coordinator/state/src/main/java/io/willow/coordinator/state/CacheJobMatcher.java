@@ -7,9 +7,12 @@ import static java.util.Objects.requireNonNull;
 
 import io.willow.api.ApiException;
 import io.willow.coordinator.dependency.LocationLock;
+import io.willow.spi.RowScope;
 import io.willow.sql.DatabaseTargets;
+import io.willow.sql.script.Script;
 import io.willow.sql.session.CacheOwner;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -17,6 +20,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides which of a retry's jobs that store cached views have committed. Which of these jobs a
@@ -26,15 +30,24 @@ import java.util.stream.Stream;
  * its source. Any other runs again, and so sees a source that was repaired for the retry.
  *
  * <p>A committed job has recorded the locations that it wrote. If the decision depends on one that
- * has not, the retry is refused.
+ * has not, or on a write that may or may not concern the rows that a view selects, the retry is
+ * refused.
  */
 final class CacheJobMatcher {
+  /** What the locks prove about a committed write and the rows that a cached view selects. */
+  private enum WriteEffect {
+    DISJOINT,
+    UNKNOWN,
+    OVERLAPPING
+  }
+
   private final List<FinishedJob> committedJobs;
   private final Map<String, List<FinishedJob>> cacheJobsByFile;
   private final boolean hasRunCommitted;
   private final List<JobSpec> jobs;
   private final Map<Integer, FinishedJob> statementsByIndex;
   private final Map<Long, Integer> indexesByJobId = new HashMap<>();
+  private final Map<String, Long> lastWriterIdsByTarget = new HashMap<>();
 
   /**
    * {@code statementsByIndex} has the committed job of each of {@code jobs} that stores no cache.
@@ -50,6 +63,9 @@ final class CacheJobMatcher {
         finishedJobs.stream()
             .filter(job -> job.isCommitted() && job.spec().origin() != null)
             .toList();
+    for (FinishedJob job : committedJobs) {
+      job.spec().listTargets().forEach(target -> lastWriterIdsByTarget.merge(target, job.id(), Math::max));
+    }
     cacheJobsByFile =
         committedJobs.stream()
             .filter(job -> storesCache(job.spec()))
@@ -87,11 +103,24 @@ final class CacheJobMatcher {
     Set<String> keptTables = new HashSet<>();
     committedIndexes.forEach(index -> keptTables.add(jobs.get(index).target()));
     for (int index : remainingIndexes) {
+      if (isCheck(jobs.get(index))) {
+        // A later job that has stored the rows has also resolved the pending writes.
+        if (committedIndexes.stream()
+            .anyMatch(
+                later ->
+                    later > index
+                        && !isCheck(jobs.get(later))
+                        && jobs.get(later).listTargets().equals(jobs.get(index).listTargets()))) {
+          committedIndexes.add(index);
+        }
+        continue;
+      }
       List<Integer> committed = statements.stream().filter(statementsByIndex::containsKey).toList();
       long lastCommitId =
           committed.stream().map(statementsByIndex::get).mapToLong(FinishedJob::id).max().orElse(0);
       List<FinishedJob> replacedJobs =
           unmatchedJobs.stream()
+              .filter(stored -> !isCheck(stored.spec()))
               // An earlier job for a table that the retry keeps is one that it no longer needs.
               .filter(
                   stored ->
@@ -105,15 +134,29 @@ final class CacheJobMatcher {
             "The retry would store a cached view of %s again, although later statements that read it or write its tables have committed. Restore the statements and settings before those, or submit the remaining jobs under a new id"
                 .formatted(fileKey));
       }
-      replacedJobs.forEach(stored -> checkWriterLocationsKnown(stored, index));
+      replacedJobs.forEach(stored -> checkWritesKnown(stored, index));
     }
     return committedIndexes;
   }
 
+  /** A check stores no rows, so a retry may add, remove or repeat it. */
+  private static boolean isCheck(JobSpec cacheJob) {
+    return Script.isCacheCheck(cacheJob.describeStatement());
+  }
+
   /** The stored rows may be outdated, or the only copy of files that have been overwritten. */
-  private void checkWriterLocationsKnown(FinishedJob stored, int cacheIndex) {
+  private void checkWritesKnown(FinishedJob stored, int cacheIndex) {
     for (FinishedJob later : streamLaterStatements(stored).toList()) {
-      if (!isAddedBefore(later, stored, cacheIndex) && hasUnknownLocation(later, cacheIndex)) {
+      if (isAddedBefore(later, stored, cacheIndex)) {
+        continue;
+      }
+      if (listEffects(later, stored, cacheIndex).contains(WriteEffect.UNKNOWN)) {
+        throw new ApiException(
+            ApiException.Kind.CONFLICT,
+            "The retry cannot tell whether the run's write to %s has changed the rows that a cached view of %s selects, because that statement is missing from the retry or does not restrict the columns of the view's filter. Submit the remaining jobs under a new id, which reads the current rows"
+                .formatted(later.spec().target(), getFileKey(stored.spec())));
+      }
+      if (hasUnknownLocation(later, cacheIndex)) {
         throw new ApiException(
             ApiException.Kind.CONFLICT,
             "The retry cannot tell whether the run's write to %s has changed the files of a cached view of %s, because its job has not recorded its locations: they were too many, or it ended before the upgrade was complete. Submit the remaining jobs under a new id, which reads the current files"
@@ -168,7 +211,84 @@ final class CacheJobMatcher {
             later ->
                 later.spec().inputs().containsAll(stored.spec().listTargets())
                     || (!isAddedBefore(later, stored, cacheIndex)
-                        && mayWriteSource(later, stored, cacheIndex)));
+                        && listEffects(later, stored, cacheIndex).contains(WriteEffect.OVERLAPPING)));
+  }
+
+  /** Returns the effects of {@code writer} on each name and location that the view reads. */
+  private Set<WriteEffect> listEffects(FinishedJob writer, FinishedJob stored, int cacheIndex) {
+    JobSpec reader = jobs.get(cacheIndex);
+    List<String> targets = writer.spec().listTargets();
+    List<String> locations = findWrittenLocations(writer);
+    boolean comparesLocations = locations != null && !locations.isEmpty() && !reader.locks().locations().isEmpty();
+    // A finished job has no row scope, but it derives from the text, which the retry repeats.
+    JobSpec.@Nullable Locks writeLocks = findRetryJob(writer) instanceof JobSpec job ? job.locks() : null;
+    Set<WriteEffect> effects = EnumSet.noneOf(WriteEffect.class);
+    for (String input : Stream.concat(streamSources(stored.spec()), streamSources(reader)).toList()) {
+      if (targets.contains(input)) {
+        effects.add(compareRows(reader.locks().getReadScope(input), writeLocks));
+      } else if (targets.contains(DatabaseTargets.findDropTarget(input))
+          || (!(comparesLocations && reader.inputs().contains(input))
+              && targets.stream().anyMatch(target -> mayPathsOverlap(target, input)))) {
+        effects.add(WriteEffect.OVERLAPPING);
+      }
+    }
+    for (LocationLock read : reader.locks().locations()) {
+      if (locations != null && !(targets.contains(read.name()) && reader.inputs().contains(read.name()))) {
+        for (String location : locations) {
+          effects.add(compareFiles(read, reader.locks().getReadScope(read.name()), location, writeLocks));
+        }
+      }
+    }
+    return effects;
+  }
+
+  private static WriteEffect compareFiles(
+      LocationLock read, RowScope readRows, String writtenLocation, JobSpec.@Nullable Locks writeLocks) {
+    if (!(read.findOverlap(new LocationLock("", writtenLocation, true)) instanceof LocationLock.Overlap overlap)
+        || !readRows.mayOverlap(overlap.ownRows())) {
+      return WriteEffect.DISJOINT;
+    }
+    WriteEffect directoryEffect = compareRows(overlap.otherRows(), writeLocks);
+    if (directoryEffect != WriteEffect.OVERLAPPING) {
+      return directoryEffect;
+    }
+    // Two tables may have different names for one column, so their scopes prove no disjointness.
+    return compareRows(readRows, writeLocks) == WriteEffect.OVERLAPPING ? WriteEffect.OVERLAPPING : WriteEffect.UNKNOWN;
+  }
+
+  /** {@code writeLocks} is null if the retry lacks the writer. */
+  private static WriteEffect compareRows(RowScope readRows, JobSpec.@Nullable Locks writeLocks) {
+    if (writeLocks == null) {
+      return readRows.equals(RowScope.ALL) ? WriteEffect.OVERLAPPING : WriteEffect.UNKNOWN;
+    }
+    RowScope writtenRows = writeLocks.writeScope();
+    if (!readRows.mayOverlap(writtenRows)) {
+      return WriteEffect.DISJOINT;
+    }
+    // An overwrite is no proof, since a dynamic one replaces only the partitions of its rows.
+    boolean redefinesTable = writeLocks.ordering() != null && !writeLocks.keepsRows();
+    return redefinesTable || writtenRows.ranges().keySet().containsAll(readRows.ranges().keySet())
+        ? WriteEffect.OVERLAPPING
+        : WriteEffect.UNKNOWN;
+  }
+
+  private @Nullable JobSpec findRetryJob(FinishedJob job) {
+    return indexesByJobId.get(job.id()) instanceof Integer index ? jobs.get(index) : null;
+  }
+
+  /**
+   * Without a record, the locks of the retry's equal job have the locations, unless a later job of
+   * the run may have dropped, moved or replaced the table.
+   */
+  private @Nullable List<String> findWrittenLocations(FinishedJob writer) {
+    if (writer.writtenLocations() != null
+        || !(findRetryJob(writer) instanceof JobSpec job)
+        || writer.spec().listTargets().stream()
+            .flatMap(target -> Stream.of(target, DatabaseTargets.findDropTarget(target)))
+            .anyMatch(target -> lastWriterIdsByTarget.getOrDefault(target, 0L) > writer.id())) {
+      return writer.writtenLocations();
+    }
+    return job.locks().locations().stream().filter(LocationLock::isWrite).map(LocationLock::location).toList();
   }
 
   private Stream<FinishedJob> streamLaterStatements(FinishedJob stored) {
@@ -187,7 +307,7 @@ final class CacheJobMatcher {
 
   private boolean mayWriteSource(FinishedJob writer, FinishedJob stored, int cacheIndex) {
     return mayWriteSource(writer.spec(), stored, cacheIndex)
-        || (writer.writtenLocations() instanceof List<String> locations
+        || (findWrittenLocations(writer) instanceof List<String> locations
             && locations.stream()
                 .anyMatch(
                     location ->
@@ -196,7 +316,7 @@ final class CacheJobMatcher {
 
   /** Returns whether the cached view reads files, and it is unknown which {@code writer} wrote. */
   private boolean hasUnknownLocation(FinishedJob writer, int cacheIndex) {
-    return writer.writtenLocations() == null
+    return findWrittenLocations(writer) == null
         && writer.spec().target() != null
         && !jobs.get(cacheIndex).locks().locations().isEmpty();
   }

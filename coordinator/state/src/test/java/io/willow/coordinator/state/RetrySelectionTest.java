@@ -65,7 +65,7 @@ class RetrySelectionTest {
                     new FinishedJob(1, cache, committed, 0, 0, List.of()),
                     new FinishedJob(2, reader, JobOutcome.ofError(JobState.FAILED, ""), 0, 0, null),
                     new FinishedJob(3, writer, committed, 0, 0, writtenLocations)),
-                List.of(cache, reader, writer),
+                List.of(cache, reader),
                 /* isSameRequest= */ true);
 
     assertThat(retry.apply(List.of("/data/source")))
@@ -76,6 +76,17 @@ class RetrySelectionTest {
         .containsExactly("cache", "totals");
     assertThatThrownBy(() -> retry.apply(null))
         .hasMessageContaining("has not recorded its locations");
+
+    // The retry's equal job has the locations of a table that no later job has changed.
+    List<FinishedJob> finishedJobs =
+        List.of(new FinishedJob(1, cache, committed, 0, 0, null), new FinishedJob(3, writer, committed, 0, 0, null));
+    JobSpec aliasWriter = writer.withLocationLocks(List.of(new LocationLock("other", "/data/source", true)));
+    assertThat(RetrySelection.selectJobs(finishedJobs, List.of(cache, reader, writer), /* isSameRequest= */ true))
+        .extracting(JobSpec::name)
+        .containsExactly("cache", "totals");
+    assertThat(RetrySelection.selectJobs(finishedJobs, List.of(cache, reader, aliasWriter), /* isSameRequest= */ true))
+        .extracting(JobSpec::name)
+        .containsExactly("totals");
   }
 
   private static FinishedJob createFinishedJob(long id, String text, JobState state) {

@@ -1,6 +1,7 @@
 """Checks cache(), persist() and CACHE TABLE. Spark 4.1.2 passes all but the test of random values."""
 
 import itertools
+import os
 import shutil
 import unittest
 import uuid
@@ -31,6 +32,20 @@ class CacheTest(SessionTest):
         batch.write.insertInto(self.target)
         self.assert_rows(batch, [(1,), (2,), (3,)])
         self.assertEqual(self.spark.table(self.target).count(), 4)
+
+    def test_refresh_of_a_view_renews_the_caches_of_the_input_that_it_repeats(self) -> None:
+        table, stored_view = self.table, self.table + "_view"
+        self.spark.sql(f"CREATE TABLE {table} USING parquet LOCATION '{self.path}' AS SELECT 1 AS id, 2 AS n")
+        cached = self.spark.table(table).where("id > 0").cache()
+        self.spark.sql(f"CREATE VIEW {stored_view}_star AS SELECT * FROM {table}")
+        self.spark.sql(f"CREATE VIEW {stored_view}_all AS SELECT id, n FROM {table}")
+        self.spark.sql(f"CREATE VIEW {stored_view}_subset AS SELECT id FROM {table}")
+        file = next(Path(self.path).glob("[!.]*.parquet"))
+        for view in [stored_view + "_star", stored_view + "_all", stored_view + "_subset"]:
+            row_count = cached.count()
+            shutil.copy(file, f"{self.path}/copy{row_count}.parquet")
+            self.spark.sql(f"REFRESH TABLE {view}")
+            self.assertEqual(cached.count(), row_count if view.endswith("_subset") else row_count + 1, view)
 
     def test_cache_table_keeps_its_rows_until_uncache(self) -> None:
         self.spark.sql(f"CACHE TABLE batch AS {self.batch_sql}")
@@ -311,6 +326,40 @@ class CacheTest(SessionTest):
         drawn = self.spark.range(3).select(F.expr("uuid()")).cache()
         self.assertEqual(drawn.collect(), drawn.collect())
         self.assertNotEqual(self.spark.range(3).select(F.expr("uuid()")).collect(), drawn.collect())
+
+
+class KnownIssueTest(SessionTest):
+    """PythonFunctionTest expects each of these to fail."""
+
+    def check_refresh_of_a_temporary_view_with_all_columns(self) -> None:
+        self.spark.sql(f"CREATE TABLE {self.table} USING parquet LOCATION '{self.path}' AS SELECT 1 AS id")
+        self.spark.sql(f"CREATE TEMP VIEW all_columns AS SELECT id FROM {self.table}")
+        cached = self.spark.table(self.table).where("id > 0").cache()
+        cached.count()
+        shutil.copy(next(Path(self.path).glob("[!.]*.parquet")), f"{self.path}/extra.parquet")
+        self.spark.sql("REFRESH TABLE all_columns")
+        self.assertEqual(cached.count(), 2)
+
+    def check_metrics_below_a_cache(self) -> None:
+        self.spark.range(1).write.parquet(self.path)
+        cached = self.spark.read.parquet(self.path).observe("metrics", F.count("id")).cache()
+        cached.count()
+        shutil.rmtree(self.path)
+        self.assertEqual(cached.count(), 1)
+
+    def check_cache_of_many_files_after_older_ones(self) -> None:
+        def write_files(prefix: str, file_count: int, modified_seconds: int) -> None:
+            for index in range(file_count):
+                file = Path(self.path) / f"{prefix}{index}.txt"
+                file.write_text("a\n")
+                os.utime(file, (modified_seconds, modified_seconds))
+
+        Path(self.path).mkdir(parents=True, exist_ok=True)
+        write_files("first", 4_100, 2)
+        cached = self.spark.read.text(self.path).cache()
+        cached.count()
+        write_files("older", 1_000, 1)
+        self.assertEqual(cached.count(), 4_100)
 
 
 if __name__ == "__main__":

@@ -10,7 +10,10 @@ import io.willow.sql.logical.Lists;
 import io.willow.sql.session.CachedViews;
 import io.willow.sql.session.ParsedQuery;
 import io.willow.sql.session.TableScope;
+import io.willow.sql.syntax.QueryNode;
+import io.willow.sql.syntax.RelationNode;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Deque;
 import java.util.HashMap;
@@ -19,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** Whether a query may read the stored rows of a cached view, by the rules of Spark's cache. */
 public enum CacheStatus {
@@ -70,7 +74,7 @@ public enum CacheStatus {
     directInputs.addAll(Lists.map(timeTravelInputs, CachedViews::formatHistoryName));
     return Lists.filter(
         Lists.filter(
-            cache.changes(),
+            expandRefreshedViews(cache.changes(), query, context),
             change ->
                 change.kind() != CachedViews.ChangeKind.WRITE
                     || !timeTravelInputs.contains(change.name())),
@@ -85,6 +89,33 @@ public enum CacheStatus {
                     && findDirectory(change.name(), context).orElse(null) instanceof String written
                     && directories.stream()
                         .anyMatch(read -> context.changesReadFiles(written, read))));
+  }
+
+  /** Adds the input of each refreshed stored view that only repeats it, as Spark does. */
+  private static List<CachedViews.Change> expandRefreshedViews(
+      List<CachedViews.Change> changes, ParsedQuery query, PlanningContext context) {
+    List<CachedViews.Change> expanded = new ArrayList<>(changes);
+    for (int index = 0; index < expanded.size(); index++) {
+      CachedViews.Change change = expanded.get(index);
+      if (change.kind() == CachedViews.ChangeKind.WRITE
+          && findEntry(change.name(), context).orElse(null) instanceof CatalogEntry.View view
+          && findRepeatedInput(query.getParser().parseView(view.query().get()), context) instanceof String input
+          && !expanded.contains(new CachedViews.Change(change.kind(), input))) {
+        expanded.add(new CachedViews.Change(change.kind(), input));
+      }
+    }
+    return expanded;
+  }
+
+  private static @Nullable String findRepeatedInput(ParsedQuery view, PlanningContext context) {
+    if (!(view.getRoot() instanceof QueryNode.Select select
+        && select.findProjectedTable() instanceof RelationNode.TableName table)) {
+      return null;
+    }
+    String input = view.getScope().resolveName(table.parts());
+    return select.repeatsColumns(findTable(input, context).map(found -> found.schema().names()).orElse(null))
+        ? input
+        : null;
   }
 
   /** Returns the tables that {@code query} and its views read only with AS OF. */

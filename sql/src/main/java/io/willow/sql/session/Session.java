@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import io.willow.plan.function.UserCode;
 import io.willow.sql.logical.Lists;
 import io.willow.sql.syntax.ExpressionNode;
-import io.willow.sql.syntax.ExpressionNode.ColumnName;
 import io.willow.sql.syntax.IfExists;
 import io.willow.sql.syntax.QueryNode;
 import io.willow.sql.syntax.QueryNode.Select;
@@ -260,13 +259,7 @@ public final class Session {
       return null;
     }
     String input = formatCacheName(view.getScope(), table.parts());
-    return select.isSelectAll()
-            || (select.items().stream().allMatch(ColumnName.class::isInstance)
-                && findColumnNames(input) instanceof List<String> columns
-                && Lists.map(columns, column -> column.toLowerCase(Locale.ROOT))
-                    .equals(select.findColumnNames()))
-        ? input
-        : null;
+    return select.repeatsColumns(findColumnNames(input)) ? input : null;
   }
 
   private @Nullable ParsedQuery findTemporaryView(String cacheName) {

@@ -71,6 +71,14 @@ public sealed interface QueryNode extends RelationNode {
           && star.pattern() == null;
     }
 
+    /** Returns whether the items are a star or {@code inputColumns}, which is null if unknown. */
+    public boolean repeatsColumns(@Nullable List<String> inputColumns) {
+      return isSelectAll()
+          || (inputColumns != null
+              && items.stream().allMatch(ExpressionNode.ColumnName.class::isInstance)
+              && inputColumns.stream().map(name -> name.toLowerCase(Locale.ROOT)).toList().equals(findColumnNames()));
+    }
+
     /** Returns the lower-case names of the items, or null unless each is a column or an alias. */
     public @Nullable List<String> findColumnNames() {
       List<String> names = new ArrayList<>();

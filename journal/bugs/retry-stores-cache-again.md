@@ -52,6 +52,6 @@ Found by a model that did not write the code. All three were regressions.
 | A retry that added or removed a rename was refused | The check before the rename counted as a job that stores rows | A check runs again, unless a later job has stored the view |
 | After an upgrade, a write to an unrelated managed table refused the retry | Its job had recorded no locations | The run's last writer of a table has the locations of the retry's equal job |
 
-- **Cost:** A filtered cache and a later append, overwrite or `TRUNCATE` of the whole table now refuse the retry, although the stored rows may be right. The locks cannot tell a dynamic overwrite from a static one. A finished check is recognized by the end of its text, so removing its statement is still refused if that text exceeds 512 characters.
+- **Cost:** A filtered cache and a later append, overwrite or `TRUNCATE` of the whole table now refuse the retry, although the stored rows may be right. The locks cannot tell a dynamic overwrite from a static one. A finished check is recognized by the end of its text, so removing its statement is still refused if that text exceeds 512 characters (`CachedViewTest.retryRemovesARenameAfterLongSettings`, expected to fail).
 - **Open:** If the locks cannot express the view's filter, any write to its table keeps the rows, and the retry misses a repair from outside the run. Test: `CachedViewTest.retrySeesARepairBesideAWriteThatTheCachedFilterExcludes`, expected to fail.
 - **Test:** `CachedViewTest.retryKeepsTheRowsOfACacheOnlyAfterAWriteToThem`, `retryAddsOrRemovesARenameWithItsCheck` and `RetrySelectionTest.refusesToStoreACacheAgainAfterAWriterWithoutRecordedLocations`.

@@ -584,12 +584,22 @@ class CachedViewTest {
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void retryAddsOrRemovesARenameWithItsCheck(boolean isAdded) throws IOException {
+    assertRetryWithRenameSucceeds("", isAdded);
+  }
+
+  @Test
+  @ExpectedToFail(value = "The truncated text of a finished job does not show that it was a check", withExceptions = AssertionError.class)
+  void retryRemovesARenameAfterLongSettings() throws IOException {
+    assertRetryWithRenameSucceeds("SET padding=" + "x".repeat(512) + ";", /* isAdded= */ false);
+  }
+
+  private void assertRetryWithRenameSucceeds(String settings, boolean isAdded) throws IOException {
     Path directory = Files.createTempDirectory(cluster.getFilesDirectory(), "moved");
     String table = directory.getFileName().toString();
     cluster.queryRows(
         "CREATE TABLE %1$s USING parquet LOCATION '%2$s_data' AS SELECT 1 AS id; CREATE TABLE %1$s_a (id INT)"
             .formatted(table, directory));
-    String start = "CACHE TABLE c AS TABLE %1$s; INSERT INTO %1$s_a TABLE c;".formatted(table);
+    String start = settings + "CACHE TABLE c AS TABLE %1$s; INSERT INTO %1$s_a TABLE c;".formatted(table);
     String rename = "ALTER TABLE %1$s_a RENAME TO %1$s_b;".formatted(table);
     String audit = isAdded ? "INSERT INTO cached_times SELECT now();" : "";
     String reader = "CREATE OR REPLACE TABLE cached_copy AS SELECT count(%s) AS n FROM c";
@@ -597,7 +607,8 @@ class CachedViewTest {
     Files.writeString(file, start + (isAdded ? "" : rename) + audit + reader.formatted("absent"));
     assertThat(cluster.tryCommand("run", file, "--id", table).exitCode()).isNotZero();
     Files.writeString(file, start + (isAdded ? rename : "") + audit + reader.formatted("id"));
-    cluster.runCommand("run", file, "--id", table, "--retry-failed");
+    TestCluster.CommandResult retry = cluster.tryCommand("run", file, "--id", table, "--retry-failed");
+    assertThat(retry.exitCode()).as(retry.errors()).isZero();
     assertThat(cluster.queryRows("TABLE cached_copy")).containsExactly(List.of("1"));
   }
 

@@ -54,7 +54,9 @@ public sealed interface QueryNode extends RelationNode {
           from instanceof RelationNode.AliasedRelation alias && alias.columns().isEmpty()
               ? alias.input()
               : from;
-      return input instanceof RelationNode.TableName table
+      // A stored view has its star in a subquery.
+      RelationNode source = input instanceof Select inner && inner.isSelectAll() ? inner.findProjectedTable() : input;
+      return source instanceof RelationNode.TableName table
               && !distinct
               && where == null
               && groupBy.equals(GroupBy.NONE)
@@ -75,8 +77,15 @@ public sealed interface QueryNode extends RelationNode {
     public boolean repeatsColumns(@Nullable List<String> inputColumns) {
       return isSelectAll()
           || (inputColumns != null
-              && items.stream().allMatch(ExpressionNode.ColumnName.class::isInstance)
+              && items.stream().allMatch(Select::isUnchangedColumn)
               && inputColumns.stream().map(name -> name.toLowerCase(Locale.ROOT)).toList().equals(findColumnNames()));
+    }
+
+    private static boolean isUnchangedColumn(ExpressionNode item) {
+      return item instanceof ExpressionNode.ColumnName
+          || (item instanceof ExpressionNode.Alias alias
+              && alias.value() instanceof ExpressionNode.ColumnName column
+              && alias.names().equals(List.of(column.parts().getLast())));
     }
 
     /** Returns the lower-case names of the items, or null unless each is a column or an alias. */

@@ -19,7 +19,7 @@ Found by a model that did not write the code.
 
 | Symptom | Cause | Fix | Cost |
 |---|---|---|---|
-| `observe` over a nondeterministic Python function described other rows than the write | The metrics' job called it again | `ObservedRows` stores the observed rows in a cache that only the request knows | One more job and a copy of the rows. A write to its own input is refused, since two jobs could lose a concurrent update. A request that is repeated after a failover can report other metrics |
+| `observe` over a nondeterministic Python function described other rows than the write | The metrics' job called it again | `ObservedRows` stores the observed rows in a cache that only the request knows. [Since undone](observe-changes-rows.md) | One more job and a copy of the rows. A write to its own input is refused, since two jobs could lose a concurrent update. A request that is repeated after a failover can report other metrics |
 | A sample of a checkpoint or cached SQL view of a sample kept all rows with the same seed | Stored rows had lost their seeds | The hidden table has them in a property | Such second samples have other rows than before |
 | A path of over 4,096 files was read anew after an old file was moved into it | A sum cannot tell an addition from an overwrite | `FileSketch`, an invertible Bloom filter, identifies up to about 500 such files. With more, the action fails | 8 KB in the session for each such path |
 | A variable or function with a cached column's name bypassed the cache | The cache's name digested each definition that a word might name | A lookup also tries the names without each variable, since the plan was valid without a later one. A column names no function | Up to 512 digests for a cached plan that names eight variables |
@@ -36,6 +36,17 @@ Found by a model that did not write the code.
 - **Cost:** Each action lists all those directories, whichever partitions it reads, and the first does so twice. One partition of 5,000 on a local disk took 0.9 s instead of 0.6 s in later actions (two runs each, on a loaded machine); object stores were not measured. A larger path costs 10,000 listings at a DataFrame's first use. Paths in SQL text and tables are still pruned.
 - **Rejected, not built:** A digest for each directory, which allows pruning but finds an overwrite only in the middle of a scan. A modification time alone, which silently omits the files of an overwritten partition.
 - **Test:** `test_reader_keeps_its_listing_of_many_directories` in `test_actions.py`.
+
+## A deletion beside older files
+
+Found by a model that did not write the code.
+
+- **Symptom:** In a path of over 4,096 files, one deleted file and two with older times failed the action, which should read the current files.
+- **Cause:** `FileSubset` took every failed recovery with a higher file count for too many arrivals.
+- **Fix:** With at most 400 more files, a failed recovery means that a listed file is missing.
+- **Cost:** About one path in 15,000 with 400 such arrivals and no deletion is read anew.
+- **Open:** A stored cache also fails after too many arrivals, since its DataFrame is bound with its listing. `PythonFunctionTest.cacheOfManyFilesOutlastsTheArrivalOfOlderOnes` is expected to fail.
+- **Test:** The test of many files in `test_actions.py`.
 
 ## What Spark 4.1.2 does
 

@@ -187,10 +187,14 @@ class ActionTest(SessionTest):
         self.write_old_files(4_100)
         lines = self.spark.read.text(self.path)
         self.assertEqual(lines.count(), 4_100)
+        listed_file = next(directory.glob("*.txt"))
         (directory / "later.txt").write_text("a\n")
         self.assertEqual(lines.count(), 4_100)
         self.write_old_files(20)
         self.assertEqual(lines.count(), 4_100)
+        listed_file.rename(directory / "_archived")
+        self.assertEqual(lines.count(), 4_120)
+        (directory / "_archived").rename(listed_file)
         self.write_old_files(1_000)
         self.assertRaisesRegex(PySparkException, "unknown which to read", lines.count)
         self.spark.range(3).selectExpr("string(id)").write.mode("overwrite").text(self.path)
@@ -292,7 +296,7 @@ class ActionTest(SessionTest):
 
 
 class ObservedFunctionTest(SessionTest):
-    """PythonFunctionTest runs these, since they need a cluster that allows user code."""
+    """PythonFunctionTest expects this to fail. It needs a cluster that allows user code."""
 
     def test_metrics_describe_the_rows_of_their_action(self) -> None:
         create_key = F.udf(lambda: os.urandom(8).hex()).asNondeterministic()
@@ -307,10 +311,6 @@ class ObservedFunctionTest(SessionTest):
             key = rows.observe(collected, F.max("key").alias("key")).collect()[0].key
             self.assertEqual(collected.get["key"], key)
             self.assertNotEqual(key, written)
-
-        updated = self.spark.table(self.table).select(create_key().alias("key")).observe(Observation(), F.count("key"))
-        with self.assertRaisesRegex(PySparkException, "one of its own inputs"):
-            updated.write.insertInto(self.table, overwrite=True)
 
 
 class KnownIssueTest(ActionTest):

@@ -524,8 +524,8 @@ class CachedViewTest {
           COMMENT 'managed' | SET spark.sql.sources.partitionOverwriteMode=dynamic; INSERT OVERWRITE %s SELECT 5, id + 1 FROM cached_source | cannot tell
           COMMENT 'managed' | INSERT INTO %s SELECT 5, id + 1 FROM cached_source | cannot tell
           """)
-  void retryKeepsTheRowsOfACacheOnlyAfterAWriteToThem(String storage, String writer, String expected)
-      throws IOException {
+  void retryKeepsTheRowsOfACacheOnlyAfterAWriteToThem(
+      String storage, String writer, String expected) throws IOException {
     assertThat(retryAfterRepair(storage, "day = 1", writer)).contains(expected);
   }
 
@@ -556,8 +556,11 @@ class CachedViewTest {
     assertThat(cluster.tryCommand("run", directory, "--id", table).exitCode()).isNotZero();
     cluster.queryRows("INSERT OVERWRITE %s PARTITION (day = 1) VALUES (100)".formatted(table));
     Files.writeString(directory.resolve("a.sql"), reader.replace("absent", "amount"));
-    TestCluster.CommandResult retry = cluster.tryCommand("run", directory, "--id", table, "--retry-failed");
-    return retry.exitCode() == 0 ? cluster.queryRows("TABLE cached_copy").getFirst().getFirst() : retry.errors();
+    TestCluster.CommandResult retry =
+        cluster.tryCommand("run", directory, "--id", table, "--retry-failed");
+    return retry.exitCode() == 0
+        ? cluster.queryRows("TABLE cached_copy").getFirst().getFirst()
+        : retry.errors();
   }
 
   @Test
@@ -578,7 +581,8 @@ class CachedViewTest {
         directory.resolve("b.sql"),
         "DROP TABLE cached_landing; CREATE TABLE cached_extra AS SELECT 2 AS id");
     cluster.runCommand("run", directory);
-    assertThat(cluster.queryRows("SELECT sum(id) FROM cached_published")).containsExactly(List.of("3"));
+    assertThat(cluster.queryRows("SELECT sum(id) FROM cached_published"))
+        .containsExactly(List.of("3"));
   }
 
   @ParameterizedTest
@@ -588,7 +592,9 @@ class CachedViewTest {
   }
 
   @Test
-  @ExpectedToFail(value = "The truncated text of a finished job does not show that it was a check", withExceptions = AssertionError.class)
+  @ExpectedToFail(
+      value = "The truncated text of a finished job does not show that it was a check",
+      withExceptions = AssertionError.class)
   void retryRemovesARenameAfterLongSettings() throws IOException {
     assertRetryWithRenameSucceeds("SET padding=" + "x".repeat(512) + ";", /* isAdded= */ false);
   }
@@ -599,7 +605,8 @@ class CachedViewTest {
     cluster.queryRows(
         "CREATE TABLE %1$s USING parquet LOCATION '%2$s_data' AS SELECT 1 AS id; CREATE TABLE %1$s_a (id INT)"
             .formatted(table, directory));
-    String start = settings + "CACHE TABLE c AS TABLE %1$s; INSERT INTO %1$s_a TABLE c;".formatted(table);
+    String start =
+        settings + "CACHE TABLE c AS TABLE %1$s; INSERT INTO %1$s_a TABLE c;".formatted(table);
     String rename = "ALTER TABLE %1$s_a RENAME TO %1$s_b;".formatted(table);
     String audit = isAdded ? "INSERT INTO cached_times SELECT now();" : "";
     String reader = "CREATE OR REPLACE TABLE cached_copy AS SELECT count(%s) AS n FROM c";
@@ -607,7 +614,8 @@ class CachedViewTest {
     Files.writeString(file, start + (isAdded ? "" : rename) + audit + reader.formatted("absent"));
     assertThat(cluster.tryCommand("run", file, "--id", table).exitCode()).isNotZero();
     Files.writeString(file, start + (isAdded ? rename : "") + audit + reader.formatted("id"));
-    TestCluster.CommandResult retry = cluster.tryCommand("run", file, "--id", table, "--retry-failed");
+    TestCluster.CommandResult retry =
+        cluster.tryCommand("run", file, "--id", table, "--retry-failed");
     assertThat(retry.exitCode()).as(retry.errors()).isZero();
     assertThat(cluster.queryRows("TABLE cached_copy")).containsExactly(List.of("1"));
   }

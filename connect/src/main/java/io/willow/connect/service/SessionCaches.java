@@ -5,7 +5,6 @@ import io.willow.columnar.ErrorCode;
 import io.willow.columnar.WillowException;
 import io.willow.connect.plan.SessionLog;
 import io.willow.connect.plan.SessionReplay;
-import io.willow.sql.logical.Lists;
 import io.willow.sql.session.CachedViews;
 import io.willow.sql.session.Session;
 import io.willow.sql.syntax.Statement;

@@ -99,7 +99,8 @@ public enum CacheStatus {
       CachedViews.Change change = expanded.get(index);
       if (change.kind() == CachedViews.ChangeKind.WRITE
           && findEntry(change.name(), context).orElse(null) instanceof CatalogEntry.View view
-          && findRepeatedInput(query.getParser().parseView(view.query().get()), context) instanceof String input
+          && findRepeatedInput(query.getParser().parseView(view.query().get()), context)
+              instanceof String input
           && !expanded.contains(new CachedViews.Change(change.kind(), input))) {
         expanded.add(new CachedViews.Change(change.kind(), input));
       }
@@ -113,7 +114,8 @@ public enum CacheStatus {
       return null;
     }
     String input = view.getScope().resolveName(table.parts());
-    return select.repeatsColumns(findTable(input, context).map(found -> found.schema().names()).orElse(null))
+    return select.repeatsColumns(
+            findTable(input, context).map(found -> found.schema().names()).orElse(null))
         ? input
         : null;
   }

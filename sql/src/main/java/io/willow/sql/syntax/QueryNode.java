@@ -55,7 +55,8 @@ public sealed interface QueryNode extends RelationNode {
               ? alias.input()
               : from;
       // A stored view has its star in a subquery.
-      RelationNode source = input instanceof Select inner && inner.isSelectAll() ? inner.findProjectedTable() : input;
+      RelationNode source =
+          input instanceof Select inner && inner.isSelectAll() ? inner.findProjectedTable() : input;
       return source instanceof RelationNode.TableName table
               && !distinct
               && where == null
@@ -78,7 +79,10 @@ public sealed interface QueryNode extends RelationNode {
       return isSelectAll()
           || (inputColumns != null
               && items.stream().allMatch(Select::isUnchangedColumn)
-              && inputColumns.stream().map(name -> name.toLowerCase(Locale.ROOT)).toList().equals(findColumnNames()));
+              && inputColumns.stream()
+                  .map(name -> name.toLowerCase(Locale.ROOT))
+                  .toList()
+                  .equals(findColumnNames()));
     }
 
     private static boolean isUnchangedColumn(ExpressionNode item) {

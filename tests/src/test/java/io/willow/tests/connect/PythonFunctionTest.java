@@ -57,7 +57,9 @@ class PythonFunctionTest {
   }
 
   @Test
-  @ExpectedToFail(value = "The metrics come from a query of their own", withExceptions = AssertionError.class)
+  @ExpectedToFail(
+      value = "The metrics come from a query of their own",
+      withExceptions = AssertionError.class)
   void observedMetricsDescribeTheWrittenRows() throws IOException {
     PySpark client = new PySpark(cluster);
     client.runProcess(
@@ -65,25 +67,32 @@ class PythonFunctionTest {
   }
 
   @Test
-  @ExpectedToFail(value = "The metrics' query reads the input below the cache", withExceptions = AssertionError.class)
+  @ExpectedToFail(
+      value = "The metrics' query reads the input below the cache",
+      withExceptions = AssertionError.class)
   void cacheAboveObserveNeedsNoSource() throws IOException {
     runCacheCheck("check_metrics_below_a_cache");
   }
 
   @Test
-  @ExpectedToFail(value = "A session does not know the columns of a table", withExceptions = AssertionError.class)
+  @ExpectedToFail(
+      value = "A session does not know the columns of a table",
+      withExceptions = AssertionError.class)
   void refreshOfATemporaryViewWithAllColumnsRenewsTheCachesOfItsTable() throws IOException {
     runCacheCheck("check_refresh_of_a_temporary_view_with_all_columns");
   }
 
   @Test
-  @ExpectedToFail(value = "The listing of a cached DataFrame is recovered at each action", withExceptions = AssertionError.class)
+  @ExpectedToFail(
+      value = "The listing of a cached DataFrame is recovered at each action",
+      withExceptions = AssertionError.class)
   void cacheOfManyFilesOutlastsTheArrivalOfOlderOnes() throws IOException {
     runCacheCheck("check_cache_of_many_files_after_older_ones");
   }
 
   private static void runCacheCheck(String method) throws IOException {
     PySpark client = new PySpark(cluster);
-    client.runProcess(client.createProcess(PySpark.getScript("test_caches.py"), "KnownIssueTest." + method));
+    client.runProcess(
+        client.createProcess(PySpark.getScript("test_caches.py"), "KnownIssueTest." + method));
   }
 }

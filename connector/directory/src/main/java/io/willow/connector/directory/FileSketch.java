@@ -14,6 +14,9 @@ import org.jspecify.annotations.Nullable;
  * built from out of a superset with up to about 500 others.
  */
 final class FileSketch {
+  /** With this many other hashes, about one recovery in 15,000 fails. */
+  static final int RECOVERABLE_HASH_COUNT = 400;
+
   private static final int PARTITION_COUNT = 4;
   private static final int PARTITION_CELL_COUNT = 192;
 

@@ -129,7 +129,8 @@ record FileSubset(@Nullable Set<String> hashes) {
             .map(Node::entry)
             .toList();
     if (!(FileSketch.recoverHashes(sketch, hashFiles(files)) instanceof Set<Long> listed)) {
-      if (files.size() <= Integer.parseInt(fileCount)) {
+      // The sketch would have identified so few additions, so a listed file is missing.
+      if (files.size() <= Integer.parseInt(fileCount) + FileSketch.RECOVERABLE_HASH_COUNT) {
         return ALL;
       }
       throw new WillowException(

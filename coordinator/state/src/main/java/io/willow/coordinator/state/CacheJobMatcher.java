@@ -64,7 +64,9 @@ final class CacheJobMatcher {
             .filter(job -> job.isCommitted() && job.spec().origin() != null)
             .toList();
     for (FinishedJob job : committedJobs) {
-      job.spec().listTargets().forEach(target -> lastWriterIdsByTarget.merge(target, job.id(), Math::max));
+      job.spec()
+          .listTargets()
+          .forEach(target -> lastWriterIdsByTarget.merge(target, job.id(), Math::max));
     }
     cacheJobsByFile =
         committedJobs.stream()
@@ -211,7 +213,8 @@ final class CacheJobMatcher {
             later ->
                 later.spec().inputs().containsAll(stored.spec().listTargets())
                     || (!isAddedBefore(later, stored, cacheIndex)
-                        && listEffects(later, stored, cacheIndex).contains(WriteEffect.OVERLAPPING)));
+                        && listEffects(later, stored, cacheIndex)
+                            .contains(WriteEffect.OVERLAPPING)));
   }
 
   /** Returns the effects of {@code writer} on each name and location that the view reads. */
@@ -219,11 +222,14 @@ final class CacheJobMatcher {
     JobSpec reader = jobs.get(cacheIndex);
     List<String> targets = writer.spec().listTargets();
     List<String> locations = findWrittenLocations(writer);
-    boolean comparesLocations = locations != null && !locations.isEmpty() && !reader.locks().locations().isEmpty();
+    boolean comparesLocations =
+        locations != null && !locations.isEmpty() && !reader.locks().locations().isEmpty();
     // A finished job has no row scope, but it derives from the text, which the retry repeats.
-    JobSpec.@Nullable Locks writeLocks = findRetryJob(writer) instanceof JobSpec job ? job.locks() : null;
+    JobSpec.@Nullable Locks writeLocks =
+        findRetryJob(writer) instanceof JobSpec job ? job.locks() : null;
     Set<WriteEffect> effects = EnumSet.noneOf(WriteEffect.class);
-    for (String input : Stream.concat(streamSources(stored.spec()), streamSources(reader)).toList()) {
+    for (String input :
+        Stream.concat(streamSources(stored.spec()), streamSources(reader)).toList()) {
       if (targets.contains(input)) {
         effects.add(compareRows(reader.locks().getReadScope(input), writeLocks));
       } else if (targets.contains(DatabaseTargets.findDropTarget(input))
@@ -233,9 +239,11 @@ final class CacheJobMatcher {
       }
     }
     for (LocationLock read : reader.locks().locations()) {
-      if (locations != null && !(targets.contains(read.name()) && reader.inputs().contains(read.name()))) {
+      if (locations != null
+          && !(targets.contains(read.name()) && reader.inputs().contains(read.name()))) {
         for (String location : locations) {
-          effects.add(compareFiles(read, reader.locks().getReadScope(read.name()), location, writeLocks));
+          effects.add(
+              compareFiles(read, reader.locks().getReadScope(read.name()), location, writeLocks));
         }
       }
     }
@@ -243,8 +251,12 @@ final class CacheJobMatcher {
   }
 
   private static WriteEffect compareFiles(
-      LocationLock read, RowScope readRows, String writtenLocation, JobSpec.@Nullable Locks writeLocks) {
-    if (!(read.findOverlap(new LocationLock("", writtenLocation, true)) instanceof LocationLock.Overlap overlap)
+      LocationLock read,
+      RowScope readRows,
+      String writtenLocation,
+      JobSpec.@Nullable Locks writeLocks) {
+    if (!(read.findOverlap(new LocationLock("", writtenLocation, true))
+            instanceof LocationLock.Overlap overlap)
         || !readRows.mayOverlap(overlap.ownRows())) {
       return WriteEffect.DISJOINT;
     }
@@ -253,7 +265,9 @@ final class CacheJobMatcher {
       return directoryEffect;
     }
     // Two tables may have different names for one column, so their scopes prove no disjointness.
-    return compareRows(readRows, writeLocks) == WriteEffect.OVERLAPPING ? WriteEffect.OVERLAPPING : WriteEffect.UNKNOWN;
+    return compareRows(readRows, writeLocks) == WriteEffect.OVERLAPPING
+        ? WriteEffect.OVERLAPPING
+        : WriteEffect.UNKNOWN;
   }
 
   /** {@code writeLocks} is null if the retry lacks the writer. */
@@ -288,7 +302,10 @@ final class CacheJobMatcher {
             .anyMatch(target -> lastWriterIdsByTarget.getOrDefault(target, 0L) > writer.id())) {
       return writer.writtenLocations();
     }
-    return job.locks().locations().stream().filter(LocationLock::isWrite).map(LocationLock::location).toList();
+    return job.locks().locations().stream()
+        .filter(LocationLock::isWrite)
+        .map(LocationLock::location)
+        .toList();
   }
 
   private Stream<FinishedJob> streamLaterStatements(FinishedJob stored) {

@@ -79,12 +79,19 @@ class RetrySelectionTest {
 
     // The retry's equal job has the locations of a table that no later job has changed.
     List<FinishedJob> finishedJobs =
-        List.of(new FinishedJob(1, cache, committed, 0, 0, null), new FinishedJob(3, writer, committed, 0, 0, null));
-    JobSpec aliasWriter = writer.withLocationLocks(List.of(new LocationLock("other", "/data/source", true)));
-    assertThat(RetrySelection.selectJobs(finishedJobs, List.of(cache, reader, writer), /* isSameRequest= */ true))
+        List.of(
+            new FinishedJob(1, cache, committed, 0, 0, null),
+            new FinishedJob(3, writer, committed, 0, 0, null));
+    JobSpec aliasWriter =
+        writer.withLocationLocks(List.of(new LocationLock("other", "/data/source", true)));
+    assertThat(
+            RetrySelection.selectJobs(
+                finishedJobs, List.of(cache, reader, writer), /* isSameRequest= */ true))
         .extracting(JobSpec::name)
         .containsExactly("cache", "totals");
-    assertThat(RetrySelection.selectJobs(finishedJobs, List.of(cache, reader, aliasWriter), /* isSameRequest= */ true))
+    assertThat(
+            RetrySelection.selectJobs(
+                finishedJobs, List.of(cache, reader, aliasWriter), /* isSameRequest= */ true))
         .extracting(JobSpec::name)
         .containsExactly("totals");
   }

@@ -4,7 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.params.provider.Arguments.arguments;
 
+import io.willow.columnar.DataType;
+import io.willow.columnar.Field;
 import io.willow.columnar.Schema;
+import io.willow.columnar.WillowException;
 import io.willow.columnar.testing.TestBatches;
 import io.willow.filesystem.ExternalStorage;
 import io.willow.filesystem.FileStore;
@@ -28,6 +31,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.time.Instant;
+import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -290,6 +294,48 @@ class DirectoryConnectorTest {
   void readsDoubledBackslashesWithoutEvidenceAsAnEarlierReleaseDid() throws IOException {
     assertThat(readRows(attachAsEarlierRelease(",", List.of("1,\"a\\\\b, c\"\n"))))
         .hasToString("[[1, a\\\\b, c]]");
+  }
+
+  @Test
+  void dataSourceSkipsASubdirectoryWithHivesReader() throws IOException {
+    assertThat(listSplitsWithHivesReader(createDataSourceWithSubdirectory())).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The record of an earlier release does not show that the table has USING",
+      withExceptions = WillowException.class)
+  void dataSourceOfAnEarlierReleaseSkipsASubdirectoryWithHivesReader() throws IOException {
+    TableRecord record = createDataSourceWithSubdirectory();
+    Map<String, String> properties = new HashMap<>(record.properties());
+    properties.keySet().removeIf(key -> key.endsWith(DirectoryDefinition.DATA_SOURCE));
+
+    assertThat(
+            listSplitsWithHivesReader(
+                new TableRecord(
+                    record.connector(), record.schema(), List.of(), properties, 1, 1, 1)))
+        .isEmpty();
+  }
+
+  private TableRecord createDataSourceWithSubdirectory() throws IOException {
+    Schema schema = Schema.of(new Field("n", DataType.BIGINT));
+    TableSpec spec = new TableSpec(schema, List.of(), "orc", root.toString(), Map.of(), false);
+    TableRecord record = ((RecordSwap) connector.beginCreate("t", spec, false, JOB)).replacement();
+    writeFiles("archive/a.orc");
+    return record;
+  }
+
+  private List<String> listSplitsWithHivesReader(TableRecord record) {
+    JobContext job =
+        new JobContext(
+            "job",
+            Instant.EPOCH,
+            Instant.EPOCH,
+            false,
+            () -> ZoneOffset.UTC,
+            _ -> true,
+            () -> false);
+    return listSplits(connector.loadTable("t", record, job), _ -> true);
   }
 
   @Test

@@ -219,6 +219,58 @@ class JobOrderingTest {
   }
 
   @Test
+  void dropOfADatabaseInOneFileFormsNoCycle() {
+    assertThat(listErrorsOfScratchUser("CREATE TABLE loaded AS SELECT 1")).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The drops of one database keep the order of their files",
+      withExceptions = AssertionError.class)
+  void dropOfADatabaseInTwoFilesFormsNoCycle() {
+    assertThat(
+            listErrorsOfScratchUser(
+                "DROP DATABASE IF EXISTS scratch; CREATE TABLE loaded AS SELECT 1"))
+        .isEmpty();
+  }
+
+  private static List<String> listErrorsOfScratchUser(String loadScript) {
+    return listErrors(
+        """
+        CREATE TABLE scratch.a AS TABLE loaded; CREATE TABLE report AS TABLE scratch.a;
+        DROP TABLE scratch.a; DROP DATABASE IF EXISTS scratch
+        """,
+        loadScript);
+  }
+
+  @Test
+  void pathFilterWithALiteralFormsNoCycle() {
+    assertThat(listErrorsOfPathReader("1")).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A filter with a subquery counts as a read of every partition",
+      withExceptions = AssertionError.class)
+  void pathFilterWithASubqueryFormsNoCycle() {
+    assertThat(listErrorsOfPathReader("(SELECT 1)")).isEmpty();
+  }
+
+  private static List<String> listErrorsOfPathReader(String partitionValue) {
+    return listErrors(
+        "CREATE TABLE r AS SELECT v FROM parquet.`/d` WHERE p = " + partitionValue,
+        "INSERT OVERWRITE attached PARTITION (p = 2) TABLE r");
+  }
+
+  private static List<String> listErrors(String... scripts) {
+    return orderFiles(scripts).stream()
+        .map(JobSpec::statement)
+        .filter(JobSpec.Invalid.class::isInstance)
+        .map(statement -> ((JobSpec.Invalid) statement).error())
+        .toList();
+  }
+
+  @Test
   void writersAroundAFailedCycleKeepTheirOrder() {
     String first = "INSERT OVERWRITE target PARTITION (p = 1) SELECT v FROM input";
     String second = "INSERT OVERWRITE target PARTITION (p = 1) VALUES (2)";
@@ -498,7 +550,7 @@ class JobOrderingTest {
                     CacheScope.DEFAULT.kindFinder())),
             _ ->
                 new NameDefinitions(
-                    Map.of("stored_view", List.of("t")),
+                    Map.of("stored_view", List.of("t"), "scratch.a", List.of()),
                     Map.of("attached", List.of("/d"), "declared", List.of("/declared")),
                     Map.of(
                         "declared",

@@ -5,10 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.willow.coordinator.http.BodyBudget.Reservation;
 import java.time.Duration;
 import java.util.Collections;
+import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class BodyBudgetTest {
   private static final int CAPACITY_BYTES = 40;
@@ -62,6 +64,26 @@ class BodyBudgetTest {
     assertThat(limited.tryReserveBytes(second, 5, /* isFinal= */ false)).isFalse();
     assertThat(limited.tryReserveBytes(small, 2, /* isFinal= */ false)).isTrue();
     assertThat(limited.tryReserveBytes(first, MAX_BODY_BYTES, /* isFinal= */ false)).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Waiting bodies of unknown length keep the room that was left for a small one",
+      withExceptions = AssertionError.class)
+  void threeLargeGrowingBodiesLeaveRoomForASmallOne() throws InterruptedException {
+    BodyBudget limited = new BodyBudget(CAPACITY_BYTES, MAX_BODY_BYTES, 4);
+    assertThat(limited.tryReserveBytes(first, 20, /* isFinal= */ false)).isTrue();
+    for (Reservation large : List.of(second, new Reservation(Duration.ZERO))) {
+      int byteCount = 1;
+      while (byteCount <= MAX_BODY_BYTES
+          && limited.tryReserveBytes(large, byteCount, /* isFinal= */ false)) {
+        byteCount++;
+      }
+    }
+
+    assertThat(limited.tryReserveBytes(new Reservation(Duration.ZERO), 2, /* isFinal= */ false))
+        .as("the reservation of the small body")
+        .isTrue();
   }
 
   @Test

@@ -3,8 +3,13 @@ package io.willow.coordinator.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.willow.coordinator.membership.WorkerRegistry;
+import io.willow.rpc.TaskAttemptId;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.ToLongFunction;
 import java.util.logging.Level;
 import java.util.logging.Logger;
 import org.junit.jupiter.api.BeforeAll;
@@ -12,6 +17,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * The time that a fault adds to a {@link ShuffleChainScenario}, in virtual time. {@code
@@ -81,6 +87,32 @@ class RecomputationSimulationTest {
 
     assertThat(new ShuffleChainScenario(SEED, HOST_COUNT, 0.05).runJob(20_000, fault::inject))
         .isLessThanOrEqualTo(baseMillis * 11 / 10);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A cluster of fewer than 10 workers does not suspend a flapping worker",
+      withExceptions = AssertionError.class)
+  void freezingWorkerOfNineAddsAtMostAFifthOfTheAttempts() {
+    assertThat(countAttempts(Fault.FREEZING_WORKER::inject))
+        .as("task attempts")
+        .isLessThanOrEqualTo(countAttempts(_ -> {}) * 6 / 5);
+  }
+
+  /** The fault starts at about 40% of the job. */
+  private static int countAttempts(Consumer<ShuffleChainScenario> fault) {
+    ShuffleChainScenario scenario = new ShuffleChainScenario(1, 9, 0.25);
+    Set<TaskAttemptId> attemptIds = new HashSet<>();
+    ToLongFunction<TaskAttemptId> taskMillis = scenario.cluster.taskMillis;
+    scenario.cluster.taskMillis =
+        id -> {
+          if (id.jobId() == ShuffleChainScenario.JOB_ID) {
+            attemptIds.add(id);
+          }
+          return taskMillis.applyAsLong(id);
+        };
+    scenario.runJob(70_000, fault);
+    return attemptIds.size();
   }
 
   @Test

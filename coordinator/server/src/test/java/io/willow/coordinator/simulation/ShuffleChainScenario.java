@@ -33,7 +33,7 @@ import java.util.stream.IntStream;
 final class ShuffleChainScenario {
   private static final int BACKGROUND_JOB_COUNT = 16;
   private static final int BACKGROUND_TASKS_PER_HOST = 25;
-  private static final long JOB_ID = BACKGROUND_JOB_COUNT + 1;
+  static final long JOB_ID = BACKGROUND_JOB_COUNT + 1;
   private static final int CORES_PER_HOST = 4;
   private static final int SHUFFLE_COUNT = 4;
 

@@ -17,10 +17,12 @@ import io.willow.sql.access.Securable;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class AccessControlTest {
   private static final Securable TABLE = Securable.ofTable("t");
@@ -68,6 +70,29 @@ class AccessControlTest {
         new CatalogChange.CreateDatabase("staging", Map.of()));
 
     assertThat(state.getAccessControl().listGrants(database)).hasSize(expectedGrantCount);
+  }
+
+  /** A revocation after the copy is in no file of the copy, so no token of it can be trusted. */
+  @Test
+  @ExpectedToFail(
+      value = "Only the installation of a backup removes the tokens",
+      withExceptions = AssertionError.class)
+  void startedCopyOfTheCatalogRejectsARevokedToken() {
+    applyCommand(new Command.ActivateFeatureLevel(9));
+    applyCommand(new Command.AddToken("ann", "hash"));
+    ClusterState.Snapshot copy = state.createSnapshot();
+    applyCommand(new Command.RemoveToken("hash"));
+
+    state.restoreSnapshot(copy);
+    while (state.hasSteps()) {
+      state.runStep();
+    }
+    // The commands of ControlPlane.failRestoredJobs.
+    applyCommand(RestoreEpochs.createRestore(new Random(1)));
+    applyCommand(new Command.SetJobsHeld(List.of(), /* isHeld= */ true));
+    applyCommand(new Command.FailRestoredJobs(List.of(), List.of()));
+
+    assertThat(state.getAccessControl().getUsers().findToken("hash")).isNull();
   }
 
   @Test

@@ -235,6 +235,31 @@ class StateScaleTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "The previous state stays on the heap until the snapshot is decoded",
+      withExceptions = AssertionError.class)
+  void decodedSnapshotNeedsLittleHeapBesideAStateWithOtherTables() {
+    StateBuilder follower = new StateBuilder();
+    StateBuilder leader = new StateBuilder();
+    for (int index = 0; index < 500; index++) {
+      follower.commitChange("old_" + index, StateBuilder.createWideTable(100 * index), 0);
+      leader.commitChange("new_" + index, StateBuilder.createWideTable(100 * (500 + index)), 0);
+    }
+    long tableBytes = follower.getState().getCatalog().estimateTableBytes();
+    byte[] bytes = StateCodec.SNAPSHOT.encode(leader.getState().createSnapshot());
+
+    long addedBytes =
+        WorkCounters.measureRetainedBytes(
+            () -> {
+              SnapshotCompactor compactor = new SnapshotCompactor();
+              follower.getState().prepareRestore(compactor);
+              return List.of(StateCodec.SNAPSHOT.decode(bytes, compactor), follower, leader, bytes);
+            });
+
+    assertThat(addedBytes).isLessThan(tableBytes / 3);
+  }
+
+  @Test
   void discardedLocksFreeTheirHeapUntilTheNextEntry() {
     StateBuilder builder = new StateBuilder();
     builder.submitRun(Collections.nCopies(2_000, createReader(0, 0)));

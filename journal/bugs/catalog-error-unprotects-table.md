@@ -34,5 +34,28 @@ Found by a model that did not write the code.
 - **Rejected:** Indexing a job's locations without the catalog needs them in the log. Blocking for every object that was never loaded lets one broken table of another engine stop all creations for good.
 - **Tests:** `MetastorePrivilegeTest.creationWaitsForTheOwnersInAnotherCatalog` and `CatalogPrivilegeTest.emptyDefaultLocationWaitsForATableThatAJobHasChanged`.
 - **Cost:** Users' creations and renames wait for any catalog that hangs (`hangingListingDoesNotDelayCreation`). They are retried and then fail if a catalog goes down between a job's change there and the next lookup.
-- **What remains:** An empty default location may lie inside a table that the catalog refuses to describe, or that has failed to load ever since another engine created it or the coordinator started (`emptyDefaultLocationWaitsForATableOfAnotherEngine`).
-- **Why both stay open:** They ask for opposite answers about a catalog that shows nothing. Not waiting for a listing hides more tables of other engines, and denying after every failed load lets one broken table stop all creations.
+
+## An empty default location lay inside a table that was never loaded
+
+Found by a model that did not write the code.
+
+- **Symptom:** Another engine gave a table a data path that was a user's default location, and the catalog failed or refused to describe that table. The user created a table there.
+- **Cause:** Refusals never blocked a default location, and a table that had never loaded did so only if the location had files.
+- **Fix:** Both block the default locations of the table's own database. This narrows the bug, and does not close it.
+- **Tests:** `CatalogPrivilegeTest.emptyDefaultLocationWaitsForATableOfAnotherEngine` and `refusedTableStopsOnlyTheCreationsInItsDatabase`.
+- **Cost:** While such a table exists, only the owners of its database, and of the table, can give tables new directories there. Replacing a table and other databases are unaffected.
+- **What remains:** The table is in another database, or its database or catalog cannot be listed (`emptyDefaultLocationWaitsForATableInAnotherDatabase`). At the creation, the coordinator gets the same answers as for
+  a broken table with unrelated files, so any rule that denies the first stops every creation. `hangingListingDoesNotDelayCreation` stays open because not waiting for a listing hides more tables.
+- **Considered, not built:** A check at each later read, write and drop makes all of them wait for any catalog that hangs, and learns nothing while a refusal lasts.
+  A random suffix for the default location would keep the user out of the other table's files, but on metastore 4 a translated table is managed only at its default location.
+
+## Files that only a manifest names
+
+Found by a model that did not write the code. Open (`CatalogPrivilegeTest.fileThatAnotherEngineAddsFromElsewhereIsProtected`). A fix is possible, but costly; only its cost was measured.
+
+- **What it needs:** Only a manifest ties such a file to its table, and a manifest list has no bounds for paths. So a new leader must read the manifests of every retained snapshot of every Iceberg table before it permits the first path or creation.
+- **Measured:** Iceberg 1.12.0's reader, column `file_path` only, from memory, one thread on an overloaded machine, 20 columns with statistics, best of four passes:
+  100,000 files in 20 manifests take 0.49 s and 36 MB; 10,000 files in 1,000 manifests take 0.31 s and 12 MB.
+  Extrapolated, 10 million files take 50 to 310 s of one core, 3.6 to 12 GB and 2,000 to 1,000,000 requests after each failover. Today it is one request per table.
+- **Why it was not built:** Besides that cost, one unreadable manifest would leave the owner of every path unknown. And a manifest's paths must not count as the table's own directories,
+  or whoever can write a manifest could read or block any directory (`metadataDoesNotReachTheFilesOfAnotherTable`). So they need a second kind of owner, by file.

@@ -372,13 +372,25 @@ class CatalogPrivilegeTest extends IcebergFixture {
   }
 
   @Test
-  @ExpectedToFail("A table that never loads would otherwise stop every user's creations")
   void emptyDefaultLocationWaitsForATableOfAnotherEngine() {
+    assertDefaultLocationIsDenied("db", "taken");
+  }
+
+  @Test
+  @ExpectedToFail("A table that never loads would otherwise stop the creations in every database")
+  void emptyDefaultLocationWaitsForATableInAnotherDatabase() {
+    execute("CREATE DATABASE lake.distant");
+    assertDefaultLocationIsDenied("distant", "overlapped");
+  }
+
+  /** Another engine gives a table in {@code database} the default location of {@code db.name}. */
+  private void assertDefaultLocationIsDenied(String database, String name) {
     TestUser user = createUser("CREATE ON DATABASE lake.db");
-    execute("CREATE TABLE lake.db.listed (n INT)");
+    String unknown = database + ".unknown";
+    execute("CREATE TABLE lake.db.%s_listed (n INT)".formatted(name));
     AtomicInteger failureCount = new AtomicInteger(Integer.MAX_VALUE);
     server.interceptReads(
-        "db.unknown",
+        unknown,
         read -> {
           if (failureCount.getAndDecrement() > 0) {
             throw new IllegalStateException("The metadata file is missing");
@@ -386,19 +398,101 @@ class CatalogPrivilegeTest extends IcebergFixture {
           return read.get();
         });
     try {
-      server
-          .getBackend()
-          .buildTable(TableIdentifier.of("db", "unknown"), new org.apache.iceberg.Schema())
-          .withProperty("write.data.path", cluster.getFilesDirectory() + "/warehouse/db/taken")
-          .create();
+      createTableInOtherEngine(unknown, cluster.getFilesDirectory() + "/warehouse/db/" + name);
       // This lists the catalog at once.
-      execute("CALL lake.system.remove_orphan_files(table => 'db.listed')");
+      execute("CALL lake.system.remove_orphan_files(table => 'db.%s_listed')".formatted(name));
       failureCount.set(16);
 
-      user.assertDenied("CREATE TABLE lake.db.taken (n INT)", "table lake.db.unknown");
+      user.assertDenied("CREATE TABLE lake.db.%s (n INT)".formatted(name), "table lake." + unknown);
     } finally {
       failureCount.set(0);
     }
+  }
+
+  private void createTableInOtherEngine(String table, String dataPath) {
+    server
+        .getBackend()
+        .buildTable(TableIdentifier.parse(table), new org.apache.iceberg.Schema())
+        .withProperty("write.data.path", dataPath)
+        .create();
+  }
+
+  @Test
+  void refusedTableStopsOnlyTheCreationsInItsDatabase() {
+    execute("CREATE DATABASE lake.partial", "CREATE DATABASE lake.intact");
+    TestUser user = createUser("CREATE ON DATABASE lake.partial", "CREATE ON DATABASE lake.intact");
+    TestUser owner = createUser("OWNERSHIP ON DATABASE lake.partial");
+    user.queryRows("CREATE TABLE lake.partial.nightly AS SELECT 1 AS n");
+    server.interceptReads(
+        "partial.refused",
+        _ -> {
+          throw new RestCatalogServer.GatewayException(403);
+        });
+    try {
+      createTableInOtherEngine(
+          "partial.refused", cluster.getFilesDirectory() + "/warehouse/partial/t");
+      // This lists the catalog at once.
+      execute("CALL lake.system.remove_orphan_files(table => 'partial.nightly')");
+
+      user.assertDenied(
+          "CREATE TABLE lake.partial.t (n INT)",
+          "table lake.partial.refused, which its catalog refuses");
+      owner.queryRows("CREATE TABLE lake.partial.owned AS SELECT 1 AS n");
+      user.queryRows(
+          """
+          CREATE OR REPLACE TABLE lake.partial.nightly AS SELECT 2 AS n;
+          INSERT INTO lake.partial.nightly SELECT 3;
+          CREATE TABLE lake.intact.t AS SELECT 1 AS n;
+          DROP TABLE lake.intact.t;
+          CREATE TABLE lake.intact.t AS TABLE lake.partial.nightly
+          """);
+      assertThat(user.queryColumn("TABLE lake.intact.t", 0)).containsExactlyInAnyOrder("2", "3");
+    } finally {
+      server.interceptReads("partial.refused", Supplier::get);
+    }
+    user.queryRows("CREATE TABLE lake.partial.later (n INT)");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void orphanRemovalSparesATableThatWritesIntoTheSameDirectory(boolean isRefused)
+      throws IOException {
+    String table = "db.outer_" + isRefused;
+    String other = "db.inner_" + isRefused;
+    Path location = Path.of(cluster.getFilesDirectory() + "/warehouse/" + table.replace('.', '/'));
+    TestUser user = createUser("CREATE ON DATABASE lake.db");
+    user.queryRows("CREATE TABLE lake." + table + " AS SELECT 1 AS n");
+    execute(
+        "CREATE TABLE lake.%s TBLPROPERTIES ('write.data.path' = '%s') AS SELECT 2 AS n"
+            .formatted(other, location),
+        "ALTER TABLE lake." + other + " ADD PARTITION FIELD n",
+        "INSERT INTO lake." + other + " SELECT 3");
+    Path orphan = Files.createFile(location.resolve("data/orphan.parquet"));
+    // Spark writes an unpartitioned table's files directly into its data path.
+    Path directFile = Files.createFile(location.resolve("direct.parquet"));
+    try (Stream<Path> files = Files.walk(location)) {
+      for (Path file : files.toList()) {
+        Files.setLastModifiedTime(file, FileTime.fromMillis(0));
+      }
+    }
+    if (isRefused) {
+      server.interceptReads(
+          other,
+          _ -> {
+            throw new RestCatalogServer.GatewayException(403);
+          });
+    }
+    try {
+      user.queryRows("CALL lake.system.remove_orphan_files(table => '" + table + "')");
+    } finally {
+      server.interceptReads(other, Supplier::get);
+    }
+
+    assertThat(orphan).doesNotExist();
+    assertThat(directFile).exists();
+    assertThat(listFiles(server.loadTable("inner_" + isRefused)))
+        .hasSize(2)
+        .allSatisfy(file -> assertThat(Path.of(file.location())).exists());
   }
 
   @Test

@@ -88,7 +88,9 @@ record FileCleanup(StoreFileIo io, CommitLog log) {
               .filter(entry -> !isLink(directory, entry))
               .filter(entry -> !entry.isDirectory() || !directories.add(entry.location()))
               .filter(entry -> entry.modifiedMillis() < olderThan.toEpochMilli())
-              .filter(entry -> !isReferenced.test(hashName(entry.location())));
+              .filter(entry -> !isReferenced.test(hashName(entry.location())))
+              .filter(
+                  entry -> !externalDirectories.contains(store.resolveLocation(entry.location())));
       ConcurrentIo.forEach(orphans, entry -> store.deleteFile(entry.location()));
     }
   }

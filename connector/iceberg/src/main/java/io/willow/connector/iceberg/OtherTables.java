@@ -95,7 +95,7 @@ final class OtherTables {
                         || !Objects.equals(version.uuid(), table.uuid())));
   }
 
-  /** Returns the resolved directories of other catalogs' tables around this one. */
+  /** Returns the resolved directories and files of other catalogs' tables around this one. */
   Set<String> listExternalDirectories() {
     return log.listExternalDirectories(root);
   }

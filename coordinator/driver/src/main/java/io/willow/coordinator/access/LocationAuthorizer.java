@@ -292,21 +292,42 @@ public final class LocationAuthorizer {
     if (findBlockingFailure(use, overlaps).orElse(null) instanceof Failure failure) {
       throw failure.error();
     }
-    if (use.kind == UseKind.NAMED) {
-      overlaps.refusals().forEach((owner, reason) -> checkRefusedOwner(use, owner, reason));
+    for (Map.Entry<Securable, String> refusal : overlaps.refusals().entrySet()) {
+      if (use.kind == UseKind.NAMED || isInSameDatabase(refusal.getKey(), use, overlaps)) {
+        checkRefusedOwner(use, refusal.getKey(), refusal.getValue());
+      }
     }
+  }
+
+  /**
+   * Returns whether {@code object} is a table of the database in which {@code use} assigns a
+   * location. The parent directory identifies that database for a rename from another one, and
+   * under a second name of its catalog.
+   */
+  private static boolean isInSameDatabase(Securable object, Use use, Overlaps overlaps) {
+    if (object.kind() != Securable.Kind.TABLE) {
+      return false;
+    }
+    Securable database = Privileges.getDatabase(object.name());
+    String parent = use.resolved.substring(0, Math.max(0, use.resolved.lastIndexOf('/')));
+    return database.equals(Privileges.getDatabase(use.exemptTable))
+        || overlaps.owners().contains(new LocationOwner(database, parent, ""));
   }
 
   /**
    * A user can aim a path at any table, so it needs current locations. A default location needs
    * those of the objects that jobs have changed. Of the others it needs only the former ones, and
-   * none at all while it has no files.
+   * while it has no files only those of the tables in its database.
    */
   private Optional<Failure> findBlockingFailure(Use use, Overlaps overlaps) {
     List<Failure> failures =
         overlaps.failures().stream().filter(failure -> !permits(failure.object(), use)).toList();
     return failures.stream()
-        .filter(failure -> use.kind == UseKind.NAMED || failure.isChanged())
+        .filter(
+            failure ->
+                use.kind == UseKind.NAMED
+                    || failure.isChanged()
+                    || (!failure.isIndexed() && isInSameDatabase(failure.object(), use, overlaps)))
         .findFirst()
         .or(
             () ->

@@ -19,6 +19,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -40,19 +41,33 @@ public record LocationOwners(CatalogManager catalogs, TableLocations tables) {
       catalogs.getExternalLocations().expireListing();
       Overlaps overlaps = catalogs.getExternalLocations().findOverlaps(location, tables);
       overlaps.failures().forEach(failure -> checkMetastoreFailure(table, failure));
-      Stream<String> owned =
+      // A second catalog of the same metastore has the table under another name.
+      Set<String> ownFileSetIds =
+          overlaps.owners().stream()
+              .filter(owner -> owner.securable().name().equals(table))
+              .map(LocationOwner::fileSetId)
+              .collect(Collectors.toSet());
+      List<LocationOwner> others =
           overlaps.owners().stream()
               .filter(owner -> owner.securable().kind() == Securable.Kind.TABLE)
               .filter(owner -> !owner.securable().name().equals(table))
-              // Iceberg tables with this very location are told apart by their metadata files.
-              .filter(owner -> owner.fileSetId().isEmpty() || !owner.location().equals(location))
-              .map(LocationOwner::location);
-      // An Iceberg table that could not be loaded may have its data path in any subdirectory.
+              .toList();
+      // In data and metadata, the metadata files tell such a table's files from this one's.
+      Predicate<LocationOwner> sharesLocation =
+          owner -> !owner.fileSetId().isEmpty() && owner.location().equals(location);
+      Stream<String> owned =
+          others.stream().filter(sharesLocation.negate()).map(LocationOwner::location);
+      // This location may also be its data path, or contain that of a table that failed to load.
       Stream<String> unverified =
-          overlaps.failures().isEmpty() && overlaps.refusals().isEmpty()
+          overlaps.failures().isEmpty()
+                  && overlaps.refusals().isEmpty()
+                  && others.stream()
+                      .filter(sharesLocation)
+                      .map(LocationOwner::fileSetId)
+                      .allMatch(ownFileSetIds::contains)
               ? Stream.of()
               : listEntries(location).stream()
-                  .filter(entry -> entry.isDirectory() && !entry.getName().matches("data|metadata"))
+                  .filter(entry -> !entry.getName().matches("data|metadata"))
                   .map(entry -> catalogs.getStorage().resolveLocation(entry.location()));
       return Stream.concat(owned, unverified).collect(Collectors.toSet());
     };

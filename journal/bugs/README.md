@@ -72,6 +72,7 @@ One entry per bug: who found it, its cause, the fix, the test and the cost. The 
 - [A job that was cancelled during a failover left its files](cancelled-job-leaks-files.md)
 - [Two memory bounds that do not hold](catalog-buffer-and-jvm-replacement.md)
 - [One error of a catalog, or an upper-case name, left a table's files unprotected](catalog-error-unprotects-table.md)
+- [A restart between a drop and a creation made the catalog's limit refuse the tables](catalog-limit-forgot-drops-at-a-restart.md)
 - [The catalog's limit lost a table that a script dropped and created again](catalog-limit-lost-a-dropped-table.md)
 - [Renames and histories bypassed the catalog's limit](catalog-limit-was-bypassed.md)
 - [A catalog's 405 or 406 hung DROP TABLE](catalog-refusal-status.md)
@@ -96,6 +97,7 @@ One entry per bug: who found it, its cause, the fix, the test and the cost. The 
 - [Concurrent submissions of short scripts exhausted every coordinator](concurrent-submissions-exhaust-heap.md)
 - [A condition ran before the scalar subquery that guards it](condition-below-scalar-subquery.md)
 - [A cache in Spark Connect followed writes that Spark's cache ignores](connect-cache-follows-writes.md)
+- [After a failover, a PySpark write lost its metrics and tags, and a query was not repeated](connect-failover-loses-write-state.md)
 - [A change of a Spark Connect session applied late or twice](connect-session-changes.md)
 - [A DataFrame writer deleted more than was asked](connect-writer-options.md)
 - [A grouping key replaced equal literals and parts of expanded functions](constant-grouping-key.md)
@@ -137,6 +139,7 @@ One entry per bug: who found it, its cause, the fix, the test and the cost. The 
 - [A stage of 140 windows disconnected a worker for good](deep-stage-disconnects-worker.md)
 - [A deeply nested type wrote a log entry that no coordinator could decode](deep-type-in-log.md)
 - [A denial named a table by whichever catalog had indexed it](denial-names-another-catalog.md)
+- [One partition without a permission failed every statement on its table](denied-partition-fails-table.md)
 - [A leader that was paused or partitioned cancelled every coordinator's queries](deposed-leader-cancels-queries.md)
 - [A location that a catalog chose, or that a running job was filling, had no owner](derived-locations-not-authorized.md)
 - [A descending percentile took NaN as the least value](descending-percentile-nan.md)
@@ -190,6 +193,7 @@ One entry per bug: who found it, its cause, the fix, the test and the cost. The 
 - [A row change's file query blocked other statements, and outlived its job](file-query-outlives-job.md)
 - [Committed files were deleted after a 404](files-deleted-after-404.md)
 - [An aggregate failed on rows that its FILTER excludes](filter-guards-few-arguments.md)
+- [A full list of finished jobs prevented a restart with a small heap](finished-jobs-prevent-restart.md)
 - [Two first(x, true) calls returned values of different rows](first-ignore-nulls-rows.md)
 - [A first start that was stopped at once left a cluster that never started](first-start-stopped-early.md)
 - [A JSON date key changed under a five-digit pattern](five-digit-date-key.md)
@@ -308,6 +312,7 @@ One entry per bug: who found it, its cause, the fix, the test and the cost. The 
 - [HAVING evaluated a nondeterministic function again](nondeterministic-alias.md)
 - [NOT NULL was not Iceberg's required](not-null-is-not-required.md)
 - [An untyped NULL divided by a decimal was a decimal](null-dividend-type.md)
+- [observe() changed the rows of its action](observe-changes-rows.md)
 - [Nodes of the previous release were accepted](old-release-not-refused.md)
 - [A table's location became its only subdirectory](only-subdirectory.md)
 - [An open result set kept a suspended job waiting](open-result-stalls-suspended-job.md)
@@ -378,6 +383,8 @@ One entry per bug: who found it, its cause, the fix, the test and the cost. The 
 - [A renamed CSV header emptied a table](renamed-csv-header.md)
 - [A key of grouping sets was not recognized with reordered operands](reordered-grouping-key.md)
 - [The repair read from a host that was avoided as slow](repair-reads-slow-host.md)
+- [The repair repeated a failing source forever](repair-repeats-failing-source.md)
+- [Each repaired copy of an old file caused another listing](repair-repeats-listings.md)
 - [A repeated DROP hid the next table](repeated-drop.md)
 - [Two timestamps shared one partition directory](repeated-hour-partition.md)
 - [A replaced table's files and definition changed separately](replace-definition-not-atomic.md)
@@ -414,6 +421,7 @@ One entry per bug: who found it, its cause, the fix, the test and the cost. The 
 - [UPDATE and DELETE skipped rows](row-change-evaluated-twice.md)
 - [Row changes missed two conflicts](row-change-misses-conflicts.md)
 - [A run missed a view that was redefined while it was ordered](run-misses-concurrent-definition.md)
+- [The plans of running jobs exhausted the leader's heap](running-plans-exhaust-heap.md)
 - [A long script could not fail over](running-script-expires.md)
 - [A gateway's 404 counted as a deletion](s3-gateway-404.md)
 - [A gateway's page counted as an S3 reply](s3-gateway-page.md)
@@ -462,6 +470,7 @@ One entry per bug: who found it, its cause, the fix, the test and the cost. The 
 - [A stored view with decode changed its rows after the upgrade](stored-decode-view.md)
 - [A strict date bound used the wrong time zone](strict-bound-time-zone.md)
 - [A scan confused the struct field `u.id` with a column of that name](struct-field-or-dotted-column.md)
+- [A resumed worker created a renamed table's directory again](superseded-task-blocks-rename.md)
 - [The supervisor spoiled a restore](supervisor-during-restore.md)
 - [A failed request ended `cluster up --supervise`](supervisor-exits-after-failed-undrain.md)
 - [The supervisor used outdated settings](supervisor-keeps-old-settings.md)

@@ -597,6 +597,8 @@ class SparkCompatibilityTest {
         .hasMessageContaining("from queue default to nightly");
     assertThat(cluster.queryRows("SET willow.queue=default; SELECT 1"))
         .containsExactly(List.of("1"));
+    assertThat(cluster.queryRows("SET willow.queue='default'; SELECT 1"))
+        .containsExactly(List.of("1"));
   }
 
   @Test

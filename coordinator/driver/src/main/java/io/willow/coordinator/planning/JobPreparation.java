@@ -101,7 +101,8 @@ final class JobPreparation {
   private void checkQueueSetting(ParsedStatement parsed) {
     String queue = request.run().scheduling().queue();
     String requested = parsed.session().getSettings().findValue(QueryRequest.QUEUE).orElse(queue);
-    if (!requested.equals(queue)) {
+    // SET keeps the quotes of its value.
+    if (!List.of(queue, "'" + queue + "'", '"' + queue + '"').contains(requested)) {
       throw new WillowException(
           ErrorCode.UNSUPPORTED,
           "SET %s cannot move a statement from queue %s to %s. Use --queue, or the JDBC property queue"

@@ -41,7 +41,7 @@ Found by a model that did not write the code.
 | Symptom | Cause | Fix | Test |
 |---|---|---|---|
 | A run failed as a dependency cycle after another file dropped a cache's source | The check before a rename locked that source, although nothing read the cache later | A run's file omits a check that no job for the same view follows | `CachedViewTest.unusedCheckOfACacheClosesNoDependencyCycle` |
-| `REFRESH TABLE` of a stored view kept the old rows of its input's caches | Only temporary SQL views were followed | `CacheStatus` follows stored views in the catalog | `test_refresh_of_a_view_renews_the_caches_of_the_input_that_it_repeats` in `test_caches.py` |
+| `REFRESH TABLE` of a stored view, or of the view of `spark.table(t)` or `cached.select("*")`, kept the old rows of its input's caches | Only temporary SQL views were followed | `CacheStatus` follows stored views in the catalog, and the view of a DataFrame records its repeated input | `test_refresh_of_a_view_renews_the_caches_of_the_input_that_it_repeats` in `test_caches.py` |
 
 - **Cost:** A job with a pending change looks up each written name in the catalog.
-- **Open:** A temporary view that lists all columns of a table. The session lacks the table's columns, and the job lacks the view's definition at the refresh. Test: `PythonFunctionTest.refreshOfATemporaryViewWithAllColumnsRenewsTheCachesOfItsTable`, expected to fail.
+- **Open:** A stored view over another stored view, whose columns the catalog entry lacks. A temporary view that lists all columns of a table. The session lacks the table's columns, and the job lacks the view's definition at the refresh. Test: `PythonFunctionTest.refreshOfATemporaryViewWithAllColumnsRenewsTheCachesOfItsTable`, expected to fail.

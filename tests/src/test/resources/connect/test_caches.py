@@ -37,11 +37,13 @@ class CacheTest(SessionTest):
         table, stored_view = self.table, self.table + "_view"
         self.spark.sql(f"CREATE TABLE {table} USING parquet LOCATION '{self.path}' AS SELECT 1 AS id, 2 AS n")
         cached = self.spark.table(table).where("id > 0").cache()
+        self.spark.table(table).createTempView("table_view")
+        cached.select("*").createTempView("star_view")
         self.spark.sql(f"CREATE VIEW {stored_view}_star AS SELECT * FROM {table}")
         self.spark.sql(f"CREATE VIEW {stored_view}_all AS SELECT id, n FROM {table}")
         self.spark.sql(f"CREATE VIEW {stored_view}_subset AS SELECT id FROM {table}")
         file = next(Path(self.path).glob("[!.]*.parquet"))
-        for view in [stored_view + "_star", stored_view + "_all", stored_view + "_subset"]:
+        for view in ["table_view", "star_view", stored_view + "_star", stored_view + "_all", stored_view + "_subset"]:
             row_count = cached.count()
             shutil.copy(file, f"{self.path}/copy{row_count}.parquet")
             self.spark.sql(f"REFRESH TABLE {view}")

@@ -28,6 +28,7 @@ import org.apache.spark.connect.proto.Catalog;
 import org.apache.spark.connect.proto.Command;
 import org.apache.spark.connect.proto.KeyValue;
 import org.apache.spark.connect.proto.Plan;
+import org.apache.spark.connect.proto.Project;
 import org.apache.spark.connect.proto.Relation;
 import org.jspecify.annotations.Nullable;
 
@@ -100,13 +101,36 @@ public final class SessionReplay {
     PlanIndex index = beginPlan(Plan.getDefaultInstance());
     QueryNode query = index.createQuery(relation);
     position = index.getEndPosition();
+    return findTableName(relation, index) instanceof String table
+        ? table
+        : CachedViews.formatTemporaryName(
+            frames.deriveName(
+                relation, query, readsRandomView(session.wrapQuery(query), viewFinder)));
+  }
+
+  /** Returns null unless {@code relation} reads a table or view by its name. */
+  private @Nullable String findTableName(Relation relation, PlanIndex index) {
     return relation.getRead().hasNamedTable()
             && index.getReadTables(relation).getFirst() instanceof RelationNode.TableName table
             && TableScope.findFiles(table.parts()) == null
         ? session.formatCacheName(table.parts())
+        : null;
+  }
+
+  /** Returns the cache name of {@code frame} without its aliases and calls of select("*"). */
+  private String formatRepeatedInput(Relation frame, QueryNode query, PlanIndex index) {
+    Relation relation = removeAliases(frame);
+    Project project = relation.getProject();
+    if (project.hasInput()
+        && project.getExpressionsCount() == 1
+        && project.getExpressions(0).hasUnresolvedStar()
+        && !project.getExpressions(0).getUnresolvedStar().hasUnparsedTarget()) {
+      return formatRepeatedInput(project.getInput(), query, index);
+    }
+    return findTableName(relation, index) instanceof String table
+        ? table
         : CachedViews.formatTemporaryName(
-            frames.deriveName(
-                relation, query, readsRandomView(session.wrapQuery(query), viewFinder)));
+            frames.deriveName(relation, query, /* hasOwnValues= */ false));
   }
 
   private static boolean readsRandomView(
@@ -147,7 +171,8 @@ public final class SessionReplay {
           name,
           query,
           frames.deriveName(removeAliases(input), query, /* hasOwnValues= */ false),
-          Annotation.splitNames(requireNonNullElse(Annotation.VIEW_COLUMNS.findValue(input), "")));
+          Annotation.splitNames(requireNonNullElse(Annotation.VIEW_COLUMNS.findValue(input), "")),
+          formatRepeatedInput(input, query, index));
     } else if (SessionLog.findDroppedView(plan) instanceof String name) {
       return session.dropViewWithFrame(name);
     } else if (plan.getCommand().hasRegisterFunction()) {

@@ -53,6 +53,9 @@ public final class Session {
 
   private final Map<String, List<String>> frameColumnsByView = new HashMap<>();
 
+  /** The table, view or DataFrame that the view of a DataFrame repeats, as in CachedViews. */
+  private final Map<String, String> frameInputsByView = new HashMap<>();
+
   private SourceText source = new SourceText("");
   private SessionSettings settings;
   private final Map<String, List<String>> pinnedNamesByKey = new HashMap<>();
@@ -169,7 +172,11 @@ public final class Session {
 
   /** As for a DataFrame in Spark, later definitions of the views that it reads do not change it. */
   public void defineFixedView(
-      String name, QueryNode query, String frameName, List<String> columnNames) {
+      String name,
+      QueryNode query,
+      String frameName,
+      List<String> columnNames,
+      String repeatedInput) {
     ParsedQuery view = fixQuery(query);
     String frame = CachedViews.formatTemporaryName(frameName);
     CachedViews formerViews = cachedViews;
@@ -179,6 +186,7 @@ public final class Session {
     temporaryViews.put(name, view);
     frameNamesByView.put(CachedViews.formatTemporaryName(name), frame);
     frameColumnsByView.put(CachedViews.formatTemporaryName(name), columnNames);
+    frameInputsByView.put(CachedViews.formatTemporaryName(name), repeatedInput);
   }
 
   /** Defines the hidden view of a cached DataFrame. Equal names mean equal rows. */
@@ -253,6 +261,9 @@ public final class Session {
 
   /** Returns the name whose rows and columns the view {@code name} has, as in CachedViews. */
   private @Nullable String findRepeatedInput(String name) {
+    if (frameInputsByView.get(name) instanceof String input) {
+      return input;
+    }
     if (!(findTemporaryView(name) instanceof ParsedQuery view
         && view.getRoot() instanceof Select select
         && select.findProjectedTable() instanceof TableName table)) {
@@ -331,6 +342,7 @@ public final class Session {
     String cacheName = CachedViews.formatTemporaryName(name);
     frameNamesByView.remove(cacheName);
     frameColumnsByView.remove(cacheName);
+    frameInputsByView.remove(cacheName);
     addCacheChange(CachedViews.ChangeKind.REDEFINE, cacheName);
     return true;
   }

@@ -153,7 +153,7 @@ class FunctionFaultTest {
   @ExpectedToFail("The hanging child has the memory that another one needs")
   void hangingFunctionOfASmallWorkerDelaysNoOtherFunction() {
     assertLaterFunctionRuns(
-        "worker", "CREATE TABLE hung AS SELECT misbehave(1234 + id, 'sleep') AS n FROM range(1)");
+        "worker", ".* -Xmx.*", "CREATE TABLE hung AS SELECT misbehave(1234 + id, 'sleep') AS n FROM range(1)");
   }
 
   @Test
@@ -161,11 +161,12 @@ class FunctionFaultTest {
   void hangingInitializationOfALargeFunctionDelaysNoOtherFunction() {
     assertLaterFunctionRuns(
         "coordinator",
+        ".* -Xmx\\d{4}m .*", // An earlier, small child checks the other definitions.
         "SET willow.function.memory=4g; CREATE TEMPORARY FUNCTION f AS 'Example$HangingConstructor'; CREATE TABLE hung AS SELECT f(1L) AS n");
   }
 
   /** {@code hangingJob} starts a child of the node with the id {@code idPrefix}. */
-  private static void assertLaterFunctionRuns(String idPrefix, String hangingJob) {
+  private static void assertLaterFunctionRuns(String idPrefix, String commandPattern, String hangingJob) {
     try (TestCluster small =
         TestCluster.start(
             "--coordinators=1",
@@ -180,7 +181,7 @@ class FunctionFaultTest {
           "the node has a child JVM",
           () ->
               node.children()
-                  .anyMatch(child -> child.info().commandLine().orElse("").contains(" -Xmx")));
+                  .anyMatch(child -> child.info().commandLine().orElse("").matches(commandPattern)));
 
       String runId =
           small.submitJobs(

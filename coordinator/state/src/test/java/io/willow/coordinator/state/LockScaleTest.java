@@ -124,8 +124,9 @@ class LockScaleTest {
   void appendsOfSeparateRunsFailWithLinearWork() {
     JobSpec.Locks locks = new JobSpec.Locks(Map.of(), RowScope.ALL, null, List.of(), true);
     JobSpec append = new JobSpec("t", new JobSpec.Sql(""), "t", List.of(), 0, locks);
+    // The first few hundred runs allocate 2.7 MB once, so the warm-up must include them.
     WorkCounters.assertLinearGrowth(
-        50,
+        500,
         count -> {
           StateBuilder builder = new StateBuilder();
           List<Long> jobIds =

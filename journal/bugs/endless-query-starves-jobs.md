@@ -13,6 +13,8 @@ Found by a model that did not write the code (N47), in a review of two tests tha
   3. Every 10 s, a worker boosts the task that has been queued longest behind a higher priority class (`TaskTable.boostStarvedTask`).
 - **Result:** The same job commits in 6 s, including the client's start. One run, on an overloaded machine.
 - **Failed attempt:** Rule 2 first waited for a free slot. Those of long tasks free only at a checkpoint, so a job of two stages took 69 s. It now also uses the overflow slots of small stages.
+- **Regressions:** A second model found that a starved task took the only overflow slot of a one-core worker, and passed an urgent job at a queue's cap. Such a worker now has two overflow slots, and no job passes the first in rank if that has no task either
+  (`TaskPlacementTest.overtakingTasksLeaveRoomForAnUrgentOneOnOneCore`, `StarvationDetectorTest.noJobPassesAnUrgentOneThatHasNoTaskEither`).
 - **Rejected without a trial:** Ageing every rank. Jobs of one night wait for minutes by design, and would all hold memory at once.
 - **Test:** `QueryIsolationTest.appendLeavesAPlannedQueryRunning` and `PlannerLoadTest.fileQueryOfALongDeleteDelaysNoOtherLongStatement` submit ordinary jobs again.
   `RunControlTest.ordinaryJobCommitsBesideAnEndlessJobOfAHigherPriority`, `StarvationDetectorTest`, and `VictimSchedulingTest.laterTaskKeepsTheCoreForPartOfAQuantumDespiteWaits` and `queuedTaskStartsAlthoughShortTasksOfAHigherPriorityNeverEnd`.

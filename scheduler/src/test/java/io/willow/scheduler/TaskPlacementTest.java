@@ -42,6 +42,16 @@ class TaskPlacementTest {
   }
 
   @Test
+  void overtakingTasksLeaveRoomForAnUrgentOneOnOneCore() {
+    WorkerSlots worker = new WorkerSlots("small", 1, 2, 1_000);
+    placement.setAccepting(worker, true);
+    while (placement.hasOverflowSlot()) {
+      placement.addTask(worker, DEMAND);
+    }
+    assertThat(TaskPlacement.chooseOverflowWorker(List.of(worker), _ -> true)).isSameAs(worker);
+  }
+
+  @Test
   void overtakingTasksLeaveRoomForTheShareOfASecondQueue() {
     WorkerSlots worker = new WorkerSlots("odd", 3, 4, 1_000);
     placement.setAccepting(worker, true);

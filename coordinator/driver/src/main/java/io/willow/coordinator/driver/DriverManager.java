@@ -359,6 +359,7 @@ public final class DriverManager implements WorkerRegistry.Listener {
     if ((workers.getPlacement().hasFreeSlot() || workers.getPlacement().hasOverflowSlot())
         && starvation.findStarvedJob(
                 candidate -> candidate.isWaitingForSlot() && !candidate.getShare().isAtCap(),
+                this::getNextDriver,
                 nowMillis)
             instanceof JobDriver driver) {
       starvation.recordStart(driver, nowMillis);

@@ -5,6 +5,7 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,8 +30,11 @@ final class StarvationDetector<T> {
         .forEach(job -> waitStartMillis.putIfAbsent(job, nowMillis));
   }
 
-  /** Returns the job with the longest wait beyond the timeout that {@code canStart}, or null. */
-  @Nullable T findStarvedJob(Predicate<T> canStart, long nowMillis) {
+  /**
+   * Returns the job with the longest wait beyond the timeout that {@code canStart}, or null. It
+   * passes jobs that run, but not the first in rank if that can start too.
+   */
+  @Nullable T findStarvedJob(Predicate<T> canStart, Supplier<T> firstInRank, long nowMillis) {
     if (nowMillis < nextStartMillis) {
       return null;
     }
@@ -38,8 +42,10 @@ final class StarvationDetector<T> {
       if (nowMillis - entry.getValue() < TIMEOUT_MILLIS) {
         break;
       }
-      if (canStart.test(entry.getKey())) {
-        return entry.getKey();
+      T job = entry.getKey();
+      if (canStart.test(job)
+          && (job.equals(firstInRank.get()) || !canStart.test(firstInRank.get()))) {
+        return job;
       }
     }
     return null;

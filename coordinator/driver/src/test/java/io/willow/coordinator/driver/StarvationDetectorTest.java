@@ -9,19 +9,32 @@ import org.junit.jupiter.api.Test;
 class StarvationDetectorTest {
   private final StarvationDetector<String> detector = new StarvationDetector<>();
 
+  private String findStarvedJob(long nowMillis) {
+    return detector.findStarvedJob(job -> !job.equals("endless"), () -> "endless", nowMillis);
+  }
+
+  @Test
+  void noJobPassesAnUrgentOneThatHasNoTaskEither() {
+    detector.updateWaitingJobs(List.of("long"), _ -> true, 0);
+    detector.updateWaitingJobs(List.of("urgent", "long"), _ -> true, 1);
+
+    assertThat(detector.findStarvedJob(_ -> true, () -> "urgent", TIMEOUT_MILLIS)).isNull();
+    assertThat(detector.findStarvedJob(_ -> true, () -> "urgent", TIMEOUT_MILLIS + 1)).isEqualTo("urgent");
+  }
+
   @Test
   void jobsStartInTheOrderOfTheirWaitsOncePerTimeout() {
     detector.updateWaitingJobs(List.of("first"), _ -> true, 0);
     detector.updateWaitingJobs(List.of("second", "first"), _ -> true, 1);
-    assertThat(detector.findStarvedJob(_ -> true, TIMEOUT_MILLIS - 1)).isNull();
-    assertThat(detector.findStarvedJob(_ -> true, TIMEOUT_MILLIS + 1)).isEqualTo("first");
-    assertThat(detector.findStarvedJob("second"::equals, TIMEOUT_MILLIS + 1)).isEqualTo("second");
+    assertThat(findStarvedJob(TIMEOUT_MILLIS - 1)).isNull();
+    assertThat(findStarvedJob(TIMEOUT_MILLIS + 1)).isEqualTo("first");
+    assertThat(detector.findStarvedJob("second"::equals, () -> "endless", TIMEOUT_MILLIS + 1)).isEqualTo("second");
 
     detector.recordStart("first", TIMEOUT_MILLIS);
     detector.updateWaitingJobs(List.of("first", "second"), _ -> true, TIMEOUT_MILLIS);
 
-    assertThat(detector.findStarvedJob(_ -> true, 2 * TIMEOUT_MILLIS - 1)).isNull();
-    assertThat(detector.findStarvedJob(_ -> true, 2 * TIMEOUT_MILLIS)).isEqualTo("second");
+    assertThat(findStarvedJob(2 * TIMEOUT_MILLIS - 1)).isNull();
+    assertThat(findStarvedJob(2 * TIMEOUT_MILLIS)).isEqualTo("second");
   }
 
   @Test
@@ -30,6 +43,6 @@ class StarvationDetectorTest {
     detector.updateWaitingJobs(List.of("job"), _ -> false, 1);
     detector.updateWaitingJobs(List.of("job"), _ -> true, 2);
 
-    assertThat(detector.findStarvedJob(_ -> true, TIMEOUT_MILLIS)).isNull();
+    assertThat(findStarvedJob(TIMEOUT_MILLIS)).isNull();
   }
 }

@@ -126,14 +126,16 @@ public final class TaskPlacement {
 
   /**
    * Returns a worker whose queue a task of raised priority may join although its slots are taken,
-   * or null. The worker starts it ahead of the others. Even one core has room for two, since a starved or
-   * overtaking task may have taken the first.
+   * or null. The worker starts it ahead of the others. Even one core has room for two, since a
+   * starved or overtaking task may have taken the first.
    */
   public static @Nullable WorkerSlots chooseOverflowWorker(
       List<WorkerSlots> sample, Predicate<WorkerSlots> eligible) {
     return sample.stream()
         .filter(
-            worker -> worker.isAccepting && worker.taskCount < worker.slotCount + Math.max(2, worker.coreCount))
+            worker ->
+                worker.isAccepting
+                    && worker.taskCount < worker.slotCount + Math.max(2, worker.coreCount))
         .filter(eligible)
         .min(Comparator.comparingInt(worker -> worker.taskCount))
         .orElse(null);

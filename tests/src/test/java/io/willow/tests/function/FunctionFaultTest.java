@@ -153,7 +153,9 @@ class FunctionFaultTest {
   @ExpectedToFail("The hanging child has the memory that another one needs")
   void hangingFunctionOfASmallWorkerDelaysNoOtherFunction() {
     assertLaterFunctionRuns(
-        "worker", ".* -Xmx.*", "CREATE TABLE hung AS SELECT misbehave(1234 + id, 'sleep') AS n FROM range(1)");
+        "worker",
+        ".* -Xmx.*",
+        "CREATE TABLE hung AS SELECT misbehave(1234 + id, 'sleep') AS n FROM range(1)");
   }
 
   @Test
@@ -166,7 +168,8 @@ class FunctionFaultTest {
   }
 
   /** {@code hangingJob} starts a child of the node with the id {@code idPrefix}. */
-  private static void assertLaterFunctionRuns(String idPrefix, String commandPattern, String hangingJob) {
+  private static void assertLaterFunctionRuns(
+      String idPrefix, String commandPattern, String hangingJob) {
     try (TestCluster small =
         TestCluster.start(
             "--coordinators=1",
@@ -181,7 +184,8 @@ class FunctionFaultTest {
           "the node has a child JVM",
           () ->
               node.children()
-                  .anyMatch(child -> child.info().commandLine().orElse("").matches(commandPattern)));
+                  .anyMatch(
+                      child -> child.info().commandLine().orElse("").matches(commandPattern)));
 
       String runId =
           small.submitJobs(

@@ -19,7 +19,8 @@ class StarvationDetectorTest {
     detector.updateWaitingJobs(List.of("urgent", "long"), _ -> true, 1);
 
     assertThat(detector.findStarvedJob(_ -> true, () -> "urgent", TIMEOUT_MILLIS)).isNull();
-    assertThat(detector.findStarvedJob(_ -> true, () -> "urgent", TIMEOUT_MILLIS + 1)).isEqualTo("urgent");
+    assertThat(detector.findStarvedJob(_ -> true, () -> "urgent", TIMEOUT_MILLIS + 1))
+        .isEqualTo("urgent");
   }
 
   @Test
@@ -28,7 +29,8 @@ class StarvationDetectorTest {
     detector.updateWaitingJobs(List.of("second", "first"), _ -> true, 1);
     assertThat(findStarvedJob(TIMEOUT_MILLIS - 1)).isNull();
     assertThat(findStarvedJob(TIMEOUT_MILLIS + 1)).isEqualTo("first");
-    assertThat(detector.findStarvedJob("second"::equals, () -> "endless", TIMEOUT_MILLIS + 1)).isEqualTo("second");
+    assertThat(detector.findStarvedJob("second"::equals, () -> "endless", TIMEOUT_MILLIS + 1))
+        .isEqualTo("second");
 
     detector.recordStart("first", TIMEOUT_MILLIS);
     detector.updateWaitingJobs(List.of("first", "second"), _ -> true, TIMEOUT_MILLIS);

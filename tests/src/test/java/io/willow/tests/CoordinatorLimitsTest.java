@@ -118,38 +118,6 @@ class CoordinatorLimitsTest {
   }
 
   @Test
-  void longJobsTakeTurnsWithTheirPlans() {
-    // An eighth of this heap holds the plans of four such jobs.
-    String comment = " /* " + "x".repeat(1_000_000) + " */";
-    String runId =
-        cluster.submitJobs(
-            IntStream.range(0, 6)
-                .mapToObj("CREATE TABLE planned_%d AS "::formatted)
-                .map(prefix -> prefix + comment + TestCluster.ENDLESS_QUERY)
-                .toList());
-    try {
-      TestCluster.waitUntil("two jobs wait", () -> countJobsWaitingForHeap(runId) == 2);
-      assertThat(cluster.queryRows("SELECT" + comment + " 1")).containsExactly(List.of("1"));
-    } finally {
-      cluster.getClient().cancelRun(runId);
-    }
-    String[] statements =
-        IntStream.range(0, 6)
-            .mapToObj(index -> "CREATE TABLE turn_" + index + " AS" + comment + " SELECT 1 AS id")
-            .toArray(String[]::new);
-
-    assertThat(cluster.runJobs(statements).jobs())
-        .hasSize(6)
-        .allMatch(job -> job.state() == JobState.COMMITTED);
-  }
-
-  private static long countJobsWaitingForHeap(String runId) {
-    return cluster.getClient().getRun(runId, 0).jobs().stream()
-        .filter(job -> String.valueOf(job.waitReason()).contains("--coordinator-heap"))
-        .count();
-  }
-
-  @Test
   void fullCatalogRefusesANewTableButNotADroppedOne() {
     // A quarter of this heap holds 32 such tables.
     String statement =

@@ -58,8 +58,6 @@ public final class DriverManager implements WorkerRegistry.Listener {
   /** Planning pauses while this many jobs wait for slots, because plans and splits are large. */
   private static final int MIN_BACKLOG_LIMIT = 128;
 
-  private static final long MAX_PLAN_BYTES = Runtime.getRuntime().maxMemory() / 8;
-
   /** Bridges the time until the history has a job's stages. */
   private static final int MAX_ENDED_JOB_STATISTICS = 512;
 
@@ -87,11 +85,6 @@ public final class DriverManager implements WorkerRegistry.Listener {
   private final NavigableSet<JobDriver> startedDrivers = new TreeSet<>(RANK_ORDER);
   private final Set<JobDriver> preparingDrivers = new HashSet<>();
   private final StarvationDetector<JobDriver> starvation = new StarvationDetector<>();
-  private final PlanBudget batchPlans = new PlanBudget(MAX_PLAN_BYTES);
-
-  /** Queries and other jobs of raised priority do not wait for the plans of a night. */
-  private final PlanBudget urgentPlans = new PlanBudget(MAX_PLAN_BYTES);
-
   private final CoalescedAction preparationRound;
   private final CoalescedAction placementRound;
 
@@ -169,28 +162,14 @@ public final class DriverManager implements WorkerRegistry.Listener {
               this::onDriverChanged);
       drivers.put(jobId, driver);
       updateShares();
-      int priority = state.getJobs().getRun(job).spec().priority();
-      if (getPlanBudget(driver).tryQueueJob(job, priority, state.getCatalog())) {
-        driver.setWaitReason(PlanBudget.WAIT_REASON);
+      if (execution.layouts().isEmpty()
+          && !driver.getShare().isNextTaskGuaranteed()
+          && state.getJobs().getRun(job).spec().priority() <= 0) {
+        deferredDrivers.add(driver);
         preparationRound.request();
       } else {
-        prepareOrDeferJob(driver);
+        driver.prepareJob();
       }
-    }
-  }
-
-  private PlanBudget getPlanBudget(JobDriver driver) {
-    return driver.hasRaisedPriority() ? urgentPlans : batchPlans;
-  }
-
-  private void prepareOrDeferJob(JobDriver driver) {
-    if (!driver.hasEarlierLayouts()
-        && !driver.getShare().isNextTaskGuaranteed()
-        && !driver.hasRaisedPriority()) {
-      deferredDrivers.add(driver);
-      preparationRound.request();
-    } else {
-      driver.prepareJob();
     }
   }
 
@@ -204,9 +183,6 @@ public final class DriverManager implements WorkerRegistry.Listener {
   private void closeDriver(JobDriver driver, boolean hasJobEnded) {
     drivers.remove(driver.getJobId());
     deferredDrivers.remove(driver);
-    if (getPlanBudget(driver).removeJob(driver.getJobId())) {
-      preparationRound.request();
-    }
     diskPressure.removeDriver(driver);
     memoryAdmission.removeDriver(driver);
     startedDrivers.remove(driver);
@@ -263,13 +239,6 @@ public final class DriverManager implements WorkerRegistry.Listener {
   }
 
   private void prepareDeferredJobs() {
-    for (PlanBudget budget : List.of(urgentPlans, batchPlans)) {
-      while (budget.pollAdmittedJobId() instanceof Long jobId) {
-        JobDriver driver = requireNonNull(drivers.get(jobId));
-        driver.setWaitReason(JobDriver.NOT_PLANNED);
-        prepareOrDeferJob(driver);
-      }
-    }
     while (canPrepareJob()) {
       JobDriver driver = deferredDrivers.removeFirst();
       preparingDrivers.add(driver);

@@ -42,8 +42,6 @@ import org.jspecify.annotations.Nullable;
  * </pre>
  */
 public final class JobDriver implements ShuffleAdmission.Job {
-  static final String NOT_PLANNED = "Not planned yet";
-
   private static final int MAX_REPORTED_SQL_LENGTH = 64 << 10;
   private static final long SHORT_STATEMENT_CPU_NANOS = 10_000_000_000L;
 
@@ -70,7 +68,7 @@ public final class JobDriver implements ShuffleAdmission.Job {
   private boolean wasSuspended;
   private @Nullable RunningJob prepared;
   private List<StageExecution> runnableStages = List.of();
-  private @Nullable String waitReason = NOT_PLANNED;
+  private @Nullable String waitReason = "Not planned yet";
 
   JobDriver(
       EventLoop loop,
@@ -107,11 +105,6 @@ public final class JobDriver implements ShuffleAdmission.Job {
 
   long getEpoch() {
     return requireNonNull(job.execution()).epoch();
-  }
-
-  /** Returns whether an earlier driver has fixed the layout of a stage. */
-  boolean hasEarlierLayouts() {
-    return !requireNonNull(job.execution()).layouts().isEmpty();
   }
 
   /** Constant once the job is prepared. */

@@ -10,13 +10,11 @@ import io.willow.columnar.ErrorCode;
 import io.willow.columnar.Field;
 import io.willow.columnar.Schema;
 import io.willow.columnar.WillowException;
-import io.willow.connector.directory.OrphanedStaging;
 import io.willow.spi.ExternalEntry.Ownership;
 import io.willow.spi.JobContext;
 import io.willow.spi.RowScope;
 import io.willow.spi.TableChange;
 import io.willow.spi.Transaction;
-import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -29,15 +27,12 @@ import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Plans one job's creation, change or removal of a metastore's entry. No file is written. */
 record EntryChanges(Metastore metastore, JobContext job) {
   /** The start of the name that a table has during its removal. */
   static final String DROPPED_PREFIX = "willow_dropped_";
 
-  private static final Logger LOG = LoggerFactory.getLogger(EntryChanges.class);
   private static final String VERSION = "metastore.version";
 
   Transaction beginCreate(Table table) {
@@ -76,23 +71,8 @@ record EntryChanges(Metastore metastore, JobContext job) {
           change.accept(changed);
           changed.setDbName(newKey.database());
           changed.setTableName(newKey.table());
-          if (!newKey.equals(key)
-              && FileOwnership.ownsFiles(metastore, current)
-              && metastore.findTable(newKey) == null) {
-            deleteOrphanedStaging(metastore.getDefaultLocation(newKey));
-          }
           updates.alterTable(current, changed, job.id());
         });
-  }
-
-  /** The metastore refuses to move a table to {@code uri} if that exists. */
-  private void deleteOrphanedStaging(String uri) {
-    try {
-      OrphanedStaging.deleteIfOrphaned(metastore.store(), metastore.toStoreLocation(uri));
-    } catch (IOException | UncheckedIOException | WillowException e) {
-      // A rename needs no access to the files, and the metastore reports a remaining directory.
-      LOG.info("Cannot delete orphaned staging directories of {}: {}", uri, e.toString());
-    }
   }
 
   /** The metastore is about to move or delete files that running jobs may have listed. */

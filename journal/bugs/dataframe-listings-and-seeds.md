@@ -32,10 +32,15 @@ Found by a model that did not write the code.
 
 - **Symptom:** The second action on a path of over 512 directories read files that had arrived since the first.
 - **Cause:** The session recorded no listing, because each directory's hash took space in it.
-- **Fix:** Up to 10,000 directories, it records only the files' summary and sketch. The directories are the ancestors of the recovered files.
-- **Cost:** Each action lists all those directories, whichever partitions it reads, and the first does so twice. One partition of 5,000 on a local disk took 0.9 s instead of 0.6 s in later actions (two runs each, on a loaded machine); object stores were not measured. A larger path costs 10,000 listings at a DataFrame's first use. Paths in SQL text and tables are still pruned.
+- **Undone:** Up to 10,000 directories, the session recorded only the files' summary and sketch, and took the ancestors of the recovered files for the directories. Each action and schema request then listed every directory. One partition of 5,000 on a local disk took 0.9 s instead of 0.6 s, but a model that did not write the code measured the figures below on S3. Each summary also took 8.2 KB of the session's 128 KB of listings, so 16 DataFrames of such a path evicted the listing of a small one.
 - **Rejected, not built:** A digest for each directory, which allows pruning but finds an overwrite only in the middle of a scan. A modification time alone, which silently omits the files of an overwritten partition.
-- **Test:** `test_reader_keeps_its_listing_of_many_directories` in `test_actions.py`.
+- **Test:** `SparkConnectTest.readerOfManyDirectoriesSkipsAFileThatArrivesLater` is expected to fail.
+
+| One of 3,000 partitions, 30 ms for each request | 353a5cc7 | With the listing |
+|---|---|---|
+| First action | 0.7 s, 26 requests | 13 s, 6,069 requests |
+| Later action | 0.7 s, 26 requests | 7 s, 3,035 requests |
+| `select("id").columns` | 0.3 s, 23 requests | 6.5 s, 3,032 requests |
 
 ## A deletion beside older files
 
@@ -69,5 +74,5 @@ Each has a test that is expected to fail.
   - Rejected: A session id for each process. Two threads' first calls would get different ones, and PySpark then fails. A digest of the plan in the seed, since a program that runs twice would repeat its keys.
 - A sample of a table or path with the seed that selected its rows, and a sample before and after the cache of dropped columns. A value is a hash of the seed and the row's columns, and another hash would change every seeded sample.
   - Rejected, not built: Letting an earlier sample bypass the cache, which loses the values that the cache has fixed. Storing the dropped columns, which makes a narrow cache as large as its table.
-- Over 10,000 directories or 100,000 files, a path is still listed anew by each action, since a full listing for each would take too long.
+- Over 512 directories or 100,000 files, a path is still listed anew by each action, since a full listing for each would take too long.
 - A change of a variable that was declared before the cache, and that its column hides, renames the cache, since the name is derived before the plan is bound. So does a change of a setting that the plan does not use.

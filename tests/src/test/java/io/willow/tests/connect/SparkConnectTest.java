@@ -63,7 +63,7 @@ class SparkConnectTest {
 
   @Test
   @ExpectedToFail(
-      value = "A session records no listing of over 10,000 directories",
+      value = "A session records no listing of over 512 directories",
       withExceptions = AssertionError.class)
   void readerOfManyDirectoriesSkipsAFileThatArrivesLater() throws IOException {
     runActionTest("KnownIssueTest.check_file_among_many_directories");

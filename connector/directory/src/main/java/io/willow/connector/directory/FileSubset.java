@@ -32,10 +32,7 @@ record FileSubset(@Nullable Set<String> hashes) {
 
   private static final String SUMMARY_SEPARATOR = "*";
 
-  private static final int MAX_DIRECTORY_COUNT = 10_000;
-
-  /** Of more directories, the text names none, and has the summary of the files. */
-  private static final int MAX_ENUMERATED_DIRECTORY_COUNT = 512;
+  private static final int MAX_DIRECTORY_COUNT = 512;
 
   /** 48 bits. */
   private static final int HASH_LENGTH = 8;
@@ -61,12 +58,11 @@ record FileSubset(@Nullable Set<String> hashes) {
       return null;
     }
     List<FileEntry> entries = files.stream().map(Node::entry).toList();
-    boolean namesDirectories = directories.size() <= MAX_ENUMERATED_DIRECTORY_COUNT;
-    return (namesDirectories ? directories.stream().sorted().collect(Collectors.joining()) : "")
-        + (namesDirectories && entries.size() <= MAX_ENUMERATED_FILE_COUNT
+    return directories.stream().sorted().collect(Collectors.joining())
+        + (entries.size() <= MAX_ENUMERATED_FILE_COUNT
             ? entries.stream().map(FileSubset::hashEntry).sorted().collect(Collectors.joining())
             : SUMMARY_SEPARATOR
-                + entries.stream().mapToLong(FileEntry::modifiedMillis).max().orElse(0)
+                + entries.stream().mapToLong(FileEntry::modifiedMillis).max().orElseThrow()
                 + SUMMARY_SEPARATOR
                 + entries.size()
                 + SUMMARY_SEPARATOR
@@ -123,7 +119,7 @@ record FileSubset(@Nullable Set<String> hashes) {
                 current.getRoots().stream(),
                 node ->
                     node.isDirectory()
-                        ? directories.isEmpty() || directories.contains(hashEntry(node.entry()))
+                        ? directories.contains(hashEntry(node.entry()))
                         : node.entry().modifiedMillis() <= latestMillis)
             .limit(2 * MAX_FILE_COUNT)
             .map(Node::entry)
@@ -141,20 +137,8 @@ record FileSubset(@Nullable Set<String> hashes) {
     Set<String> hashes = new HashSet<>(directories);
     files.stream()
         .filter(file -> listed.contains(hashFile(file)))
-        .forEach(file -> addWithAncestors(hashes, file.location()));
-    // A path without files still exists.
-    if (hashes.isEmpty()) {
-      current.getRoots().stream()
-          .filter(Node::isDirectory)
-          .forEach(root -> hashes.add(hashEntry(root.entry())));
-    }
+        .forEach(file -> hashes.add(hashEntry(file)));
     return new FileSubset(hashes);
-  }
-
-  private static void addWithAncestors(Set<String> hashes, String location) {
-    for (int end = location.length(); end > 0; end = location.lastIndexOf('/', end - 1)) {
-      hashes.add(hashLocation(location.substring(0, end)));
-    }
   }
 
   /** Hidden entries are logs and markers, which stay visible. */
@@ -170,11 +154,8 @@ record FileSubset(@Nullable Set<String> hashes) {
   }
 
   private static String hashEntry(FileEntry entry) {
-    return hashLocation(entry.location());
-  }
-
-  private static String hashLocation(String location) {
-    byte[] hash = ByteBuffer.allocate(Long.BYTES).putLong(ForeignLogs.hashName(location)).array();
+    byte[] hash =
+        ByteBuffer.allocate(Long.BYTES).putLong(ForeignLogs.hashName(entry.location())).array();
     return Base64.getUrlEncoder().encodeToString(hash).substring(0, HASH_LENGTH);
   }
 }

@@ -28,7 +28,7 @@ public enum SessionRecords {
   /** The cached views before and after the effect of each recent write, by its job's id. */
   WRITE_EFFECTS("writeEffects", 16 << 10),
 
-  /** The tags of each unfinished write, by its operation's id. */
+  /** The tags of each unfinished write that has tags or metrics, by its operation's id. */
   WRITE_TAGS("writeTags", 64 << 10),
 
   /** The observed metrics of each recent write that has any, by its operation's id. */

@@ -413,7 +413,7 @@ final class ConnectSession {
     return resumeWrite(operationId, readWriteRecords());
   }
 
-  /** Adds the unfinished writes that another coordinator, or an earlier process, has submitted. */
+  /** Adds the unfinished writes that {@link #recordWrite} has saved in any process. */
   void resumeWrites() {
     WriteRecords writes = readWriteRecords();
     for (String operationId : writes.listOperationIds()) {
@@ -460,6 +460,10 @@ final class ConnectSession {
    */
   List<ObservedMetrics> recordWrite(
       ClientCall call, Operation operation, List<ObservedMetrics> metrics) {
+    // A save replicates the whole session under its lock.
+    if (operation.tags.isEmpty() && metrics.isEmpty()) {
+      return metrics;
+    }
     AtomicReference<SessionLog> saved = new AtomicReference<>();
     updateLog(
         call.createInnerCall(),

@@ -14,7 +14,7 @@ record WriteRecords(SessionLog log) {
   /** Spark's clients refuse a tag that contains it. */
   private static final String TAG_SEPARATOR = ",";
 
-  /** Includes each unfinished write of the session. */
+  /** Includes each unfinished write of the session that has tags or metrics. */
   List<String> listOperationIds() {
     return List.copyOf(SessionRecords.WRITE_TAGS.readRecords(log).keySet());
   }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.willow.api.ApiException;
 import io.willow.columnar.Schema;
+import io.willow.columnar.WillowException;
 import io.willow.connect.plan.Checkpoint;
 import io.willow.connect.plan.SessionLog;
 import io.willow.sql.script.CacheScope;
@@ -21,6 +22,7 @@ import java.util.UUID;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import org.apache.spark.connect.proto.ConfigRequest;
+import org.apache.spark.connect.proto.ExecutePlanResponse.ObservedMetrics;
 import org.apache.spark.connect.proto.KeyValue;
 import org.apache.spark.connect.proto.Relation;
 import org.junit.jupiter.api.Test;
@@ -31,6 +33,7 @@ class ConnectSessionTest {
   private ConnectBackend.StoredSession stored = new ConnectBackend.StoredSession(null, 0);
   private boolean storesCaches;
   private boolean holdsLockInJob;
+  private boolean isWriteSubmitted;
   private final String sessionId = UUID.randomUUID().toString();
   private final ConnectSession paused = new ConnectSession(sessionId, createBackend());
   private final ConnectSession current = new ConnectSession(sessionId, createBackend());
@@ -45,7 +48,9 @@ class ConnectSessionTest {
                   case "getDefaultSettings" -> Map.of();
                   case "readSession" -> stored;
                   case "storesCaches" -> storesCaches;
-                  case "isWriteSubmitted" -> false;
+                  case "isWriteSubmitted" -> isWriteSubmitted;
+                  case "isWriteFinished" -> false;
+                  case "awaitWrite" -> null;
                   case "executeQuery" -> createUnavailableResult();
                   case "findViewText" -> null;
                   case "executeWrite" -> {
@@ -110,6 +115,76 @@ class ConnectSessionTest {
       action.run();
       return true;
     };
+  }
+
+  /** Returns the id of the write's operation. */
+  private String recordWrite(List<String> tags, List<ObservedMetrics> metrics) {
+    Operation operation =
+        new Operation(
+            UUID.randomUUID().toString(),
+            paused,
+            createBackend(),
+            tags,
+            /* isReattachable= */ true,
+            /* isQuery= */ false);
+    assertThat(paused.recordWrite(createCall(), operation, metrics)).isEqualTo(metrics);
+    return operation.id;
+  }
+
+  private static List<ObservedMetrics> createMetrics(int nameLength) {
+    return List.of(ObservedMetrics.newBuilder().setName("m".repeat(nameLength)).build());
+  }
+
+  /** Each save increments the stored version. */
+  @Test
+  void onlyAWriteWithTagsOrMetricsSavesTheSession() {
+    recordWrite(List.of(), List.of());
+    assertThat(stored.version()).isZero();
+
+    recordWrite(List.of("tag"), List.of());
+    assertThat(stored.version()).isEqualTo(1);
+
+    recordWrite(List.of(), createMetrics(1));
+    assertThat(stored.version()).isEqualTo(2);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A session does not record a write without tags or metrics",
+      withExceptions = AssertionError.class)
+  void anotherCoordinatorFindsAWriteWithoutTagsToInterrupt() {
+    String operationId = recordWrite(List.of(), List.of());
+    isWriteSubmitted = true;
+
+    current.resumeWrites();
+
+    assertThat(current.findOperation(operationId)).isPresent();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The limit of 64 KB also evicts the metrics of unfinished writes",
+      withExceptions = AssertionError.class)
+  void unfinishedWritesKeepLargeMetrics() {
+    List<ObservedMetrics> metrics = createMetrics(30_000);
+    String operationId = recordWrite(List.of(), metrics);
+    recordWrite(List.of(), metrics);
+
+    assertThat(new WriteRecords(current.readLog(createCall())).getMetrics(operationId)).hasSize(1);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The records of writes count towards the size limit of their session",
+      withExceptions = WillowException.class)
+  void fullSessionAcceptsWritesWithTags() {
+    setValue(current, createCall(), "padding", "x".repeat((8 << 20) - 2_048));
+
+    for (int index = 0; index < 2; index++) {
+      recordWrite(List.of("t".repeat(1_024)), List.of());
+    }
+
+    assertThat(new WriteRecords(current.readLog(createCall())).listOperationIds()).hasSize(2);
   }
 
   @Test

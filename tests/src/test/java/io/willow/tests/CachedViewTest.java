@@ -769,6 +769,19 @@ class CachedViewTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "A lateral generator discards the order of its input",
+      withExceptions = AssertionError.class)
+  void limitFollowsTheSortBelowALateralGenerator() {
+    cluster.queryRows(
+        "CREATE OR REPLACE TABLE cached_source AS SELECT id, id * 7 % 10 AS k FROM range(0, 10, 1, 1)");
+    assertThat(
+            cluster.queryRows(
+                "SELECT y FROM (TABLE cached_source ORDER BY k DESC) LATERAL VIEW explode(array(id, k)) e AS y LIMIT 3"))
+        .containsExactly(List.of("7"), List.of("9"), List.of("4"));
+  }
+
+  @Test
   void retrySeesARepairedDirectoryBesideTheWritersOfOtherTables() throws IOException {
     Path directory = Files.createDirectory(cluster.getFilesDirectory().resolve("cached_beside"));
     cluster.queryRows(

@@ -258,8 +258,8 @@ class SharedDefinitionTest {
             .collect(joining(", ", "WITH c0 AS (TABLE shared_scores), ", " "));
     assertThat(
             CLUSTER.queryRows(
-                chain + "SELECT explode(array(id, 0)) FROM (TABLE c20 ORDER BY id DESC) " + limit))
-        .startsWith(List.of("2999"), List.of("0"));
+                chain + "SELECT explode(array(0, id)) FROM (TABLE c20 ORDER BY id DESC) " + limit))
+        .startsWith(List.of("0"), List.of("2999"));
   }
 
   @Test

@@ -1,15 +1,9 @@
 package io.willow.sql.binder;
 
-import io.willow.plan.expression.Expression.ColumnReference;
-import io.willow.sql.logical.ColumnAllocator;
-import io.willow.sql.logical.Expressions;
 import io.willow.sql.logical.Relation;
-import io.willow.sql.logical.RowOrders;
 import io.willow.sql.logical.SortKey;
 import io.willow.sql.syntax.RelationNode.BoundRelation;
-import java.util.Collections;
 import java.util.List;
-import java.util.Set;
 import java.util.stream.IntStream;
 
 /** A relation with the names of its visible columns, and the order that a top-level query has. */
@@ -17,26 +11,6 @@ public record BoundQuery(Relation relation, List<NamedColumn> columns, List<Sort
     implements BoundRelation.Binding {
   BoundQuery(Relation relation, List<NamedColumn> columns) {
     this(relation, columns, List.of());
-  }
-
-  /** Adds the order of a generator or UNPIVOT above a sort, unless {@code order} contradicts it. */
-  public BoundQuery applyExpandedOrder(ColumnAllocator allocator) {
-    if (!RowOrders.expandsSortedRows(relation)) {
-      return this;
-    }
-    RowOrders.Ordered expanded =
-        RowOrders.deriveExpandedOrder(relation, findOutputColumns(), allocator);
-    return Collections.indexOfSubList(expanded.keys(), SortKey.removeRedundantKeys(order)) == 0
-        ? withOrder(expanded)
-        : this;
-  }
-
-  BoundQuery withOrder(RowOrders.Ordered ordered) {
-    return new BoundQuery(ordered.relation(), columns, ordered.keys());
-  }
-
-  Set<ColumnReference> findOutputColumns() {
-    return Expressions.findColumns(columns.stream().map(NamedColumn::value));
   }
 
   /** Applies a table alias and, unless {@code names} is empty, column aliases. */

@@ -70,9 +70,7 @@ public record CacheLayout(
     }
     // A reader's join removes the sort that restoreQuery marks, so the keys include that order.
     Relation rows =
-        GeneratorFilters.pushFilters(
-            UnusedOrders.removeOrders(
-                binder.getRelation(), Expressions.findColumns(values.stream())));
+        UnusedOrders.removeOrders(binder.getRelation(), Expressions.findColumns(values.stream()));
     RowOrders.Ordered ordered =
         new RowOrders(allocator, List.of())
             .deriveOrder(
@@ -83,10 +81,6 @@ public record CacheLayout(
         prefixes.add(CachedOrder.formatKeyPrefix(key));
         values.add(key.column());
       }
-    }
-    if (RowOrders.expandsSortedRows(rows)) {
-      prefixes.add(CachedOrder.EXPANDED_PREFIX);
-      values.add(Expressions.TRUE);
     }
     if (origin != RowOrigin.TABLES) {
       prefixes.add(CachedOrder.formatOriginPrefix(origin));

@@ -146,28 +146,26 @@ public final class QueryBinder {
           query.columns(),
           query.order());
     }
-    BoundQuery input =
-        clause.order().isEmpty() ? deriveOrder(query, environment.allocator()) : query;
+    RowOrders.Ordered input =
+        query.order().isEmpty()
+                && RowOrders.readsOnlyLiterals(
+                    environment
+                        .allocator()
+                        .getSharedDefinitions()
+                        .hideExponentialCopies(query.relation()))
+            ? new RowOrders(environment.allocator(), List.of())
+                .deriveOrder(
+                    query.relation(), findColumns(query.columns().stream().map(NamedColumn::value)))
+            : new RowOrders.Ordered(query.relation(), query.order(), false);
     return new BoundQuery(
         Relation.Limit.create(
             input.relation(),
-            input.order(),
+            input.keys(),
             readCount(clause.limit(), Relation.Limit.UNLIMITED, environment),
             readCount(clause.offset(), 0, environment),
             environment.allocator()),
         query.columns(),
-        input.order());
-  }
-
-  /** Returns {@code query} with the order by which a LIMIT without an ORDER BY selects its rows. */
-  private static BoundQuery deriveOrder(BoundQuery query, ColumnAllocator allocator) {
-    return query.order().isEmpty()
-            && RowOrders.readsOnlyLiterals(
-                allocator.getSharedDefinitions().hideExponentialCopies(query.relation()))
-        ? query.withOrder(
-            new RowOrders(allocator, List.of())
-                .deriveOrder(query.relation(), query.findOutputColumns()))
-        : query.applyExpandedOrder(allocator);
+        input.keys());
   }
 
   private static long readCount(

@@ -18,9 +18,6 @@ public final class CachedOrder {
   /** Starts the names of the keys that order the rows of a directory's files. */
   public static final String POSITION_PREFIX = PREFIX + "position_";
 
-  /** Starts the name of a constant column whose view has a generator above a sort. */
-  public static final String EXPANDED_PREFIX = PREFIX + "expanded_";
-
   private static final String KEY_PREFIX = PREFIX + "key_";
   private static final String DESCENDING = "descending_";
   private static final String NULLS_FIRST = "nulls_first_";
@@ -56,10 +53,6 @@ public final class CachedOrder {
 
   public static List<ColumnReference> listPositions(Relation.Scan scan) {
     return selectIndexes(scan, POSITION_PREFIX).mapToObj(scan.columns()::get).toList();
-  }
-
-  static boolean expandsSortedRows(Relation.Scan scan) {
-    return selectIndexes(scan, EXPANDED_PREFIX).findAny().isPresent();
   }
 
   static boolean hasOrigin(Relation.Scan scan, RowOrigin origin) {

@@ -46,17 +46,8 @@ public final class RowOrders {
   private final ColumnAllocator allocator;
   private final List<ColumnReference> groupKeys;
 
-  /** Whether rows that tie in a sort are ordered by their values, not by the order below it. */
-  private final boolean stopsAtSort;
-
   /** Only the order among rows with equal {@code groupKeys} matters. */
   public RowOrders(ColumnAllocator allocator, List<ColumnReference> groupKeys) {
-    this(allocator, groupKeys, /* stopsAtSort= */ false);
-  }
-
-  private RowOrders(
-      ColumnAllocator allocator, List<ColumnReference> groupKeys, boolean stopsAtSort) {
-    this.stopsAtSort = stopsAtSort;
     this.allocator = allocator;
     this.groupKeys = groupKeys;
   }
@@ -227,74 +218,6 @@ public final class RowOrders {
         };
   }
 
-  /**
-   * Returns whether {@code relation} is a generator or UNPIVOT above a sort, with only filters,
-   * projections and joins that {@link #preservesSort} around it. A window may reorder the rows.
-   */
-  public static boolean expandsSortedRows(Relation relation) {
-    return switch (relation) {
-      case Project _, Filter _ -> expandsSortedRows(relation.inputs().getFirst());
-      case Relation.Explode _, Relation.Expand _ ->
-          isSorted(relation.inputs().getFirst(), /* allowsComputedKeys= */ true);
-      case Join join ->
-          preservesSort(join)
-              && (isLateralGenerator(join.right()) || expandsSortedRows(join.left()));
-      default -> scansExpandedRows(relation);
-    };
-  }
-
-  /**
-   * Returns whether {@code join} passes on the sort of its left input. Spark evaluates a sort key
-   * after a semi join or a subquery expression, so there a computed key does not qualify: it may
-   * fail for a removed row.
-   */
-  static boolean preservesSort(Join join) {
-    return isSorted(join, /* allowsComputedKeys= */ true);
-  }
-
-  /** Recognizes the decorrelated form of {@code LATERAL (SELECT explode(column))}. */
-  private static boolean isLateralGenerator(Relation relation) {
-    return relation instanceof Project project
-        ? isLateralGenerator(project.input())
-        : relation instanceof Relation.Explode explode && isLateralProjection(explode.input());
-  }
-
-  private static boolean isSorted(Relation relation, boolean allowsComputedKeys) {
-    return switch (relation) {
-      case Project _, Filter _, Relation.Explode _, Relation.Expand _ ->
-          isSorted(relation.inputs().getFirst(), allowsComputedKeys);
-      case Join join when isLateralGenerator(join.right()) ->
-          isSorted(join.left(), allowsComputedKeys);
-      case Join join ->
-          (!join.type().emitsPairs() || SourceColumns.looksUpOneGroup(join))
-              && isSorted(join.left(), /* allowsComputedKeys= */ false);
-      case Relation.Limit limit ->
-          !limit.keys().isEmpty()
-              && (allowsComputedKeys
-                  || !isSortMarker(limit)
-                  || SourceColumns.listColumns(limit.input())
-                      .containsAll(Lists.map(limit.keys(), SortKey::column)));
-      default -> scansExpandedRows(relation);
-    };
-  }
-
-  /** Returns whether {@code relation} is the cache of a view that {@link #expandsSortedRows}. */
-  private static boolean scansExpandedRows(Relation relation) {
-    return (relation instanceof Project || isSortMarker(relation))
-        ? scansExpandedRows(relation.inputs().getFirst())
-        : relation instanceof Relation.Scan scan && CachedOrder.expandsSortedRows(scan);
-  }
-
-  /**
-   * Orders a relation that {@link #expandsSortedRows} by the sort keys, the input row and the
-   * element's index. Adds only projections, so filters still move below the sort keys.
-   */
-  public static Ordered deriveExpandedOrder(
-      Relation relation, Set<ColumnReference> values, ColumnAllocator allocator) {
-    return new RowOrders(allocator, List.of(), /* stopsAtSort= */ true)
-        .deriveOrder(relation, values);
-  }
-
   /** Returns no keys if the order is unknown. Rows that agree in {@code values} may tie. */
   public Ordered deriveOrder(Relation relation, Set<ColumnReference> values) {
     Ordered ordered =
@@ -309,8 +232,7 @@ public final class RowOrders {
           case Relation.Union union when union.inputs().stream().allMatch(RowOrders::isSingleRow) ->
               numberBranches(union);
           case Relation.Union union when readsOnlyLiteralsAndRanges(union) -> orderBranches(union);
-          case Relation.Limit limit
-              when !isSortMarker(limit) || (stopsAtSort && !scansExpandedRows(limit)) ->
+          case Relation.Limit limit when !isSortMarker(limit) ->
               new Ordered(limit, limit.keys(), false);
           case Relation.Limit sort -> prependKeys(sort, sort.keys(), values);
           case Filter filter -> prependKeys(filter, List.of(), values);
@@ -321,7 +243,7 @@ public final class RowOrders {
                   Set.copyOf(Lists.concat(values, window.operands())));
           case Project project -> projectKeys(project, values);
           case Relation.Explode explode -> orderElements(explode, values);
-          case Relation.Expand expand -> orderProjections(expand, values);
+          case Relation.Expand expand -> orderProjections(expand);
           case Join join when join.type() != JoinType.FULL_OUTER -> orderPairs(join, values);
           default -> new Ordered(relation, List.of(), false);
         };
@@ -368,20 +290,13 @@ public final class RowOrders {
   /** Spark streams one input of a join with a small table, which keeps that input's order. */
   private Ordered orderPairs(Join join, Set<ColumnReference> values) {
     Ordered left = deriveOrder(join.left(), values);
-    boolean hasRightOrder =
-        stopsAtSort
-            ? isLateralGenerator(join.right())
-            : join.type() == JoinType.INNER || join.type() == JoinType.PROBE_OUTER;
-    if (stopsAtSort && hasRightOrder) {
-      left = appendValueKeys(left, values);
-    }
     Ordered right =
-        hasRightOrder
+        join.type() == JoinType.INNER || join.type() == JoinType.PROBE_OUTER
             ? deriveOrder(join.right(), values)
             : new Ordered(join.right(), List.of(), false);
     // An inline table is the small one.
     List<SortKey> keys =
-        isInline(join.left()) && !isInline(join.right()) && !stopsAtSort
+        isInline(join.left()) && !isInline(join.right())
             ? Lists.concat(right.keys, left.keys)
             : Lists.concat(left.keys, right.keys);
     return new Ordered(
@@ -462,19 +377,14 @@ public final class RowOrders {
 
   /** The elements of one input row stay together, so the input needs a total order. */
   private Ordered orderElements(Relation.Explode explode, Set<ColumnReference> values) {
-    if (!stopsAtSort && Collections.disjoint(explode.outputs(), values)) {
+    if (Collections.disjoint(explode.outputs(), values)) {
       Ordered repeated = prependKeys(explode, List.of(), values);
       return new Ordered(repeated.relation, repeated.keys, false);
     }
     Ordered partial =
         deriveOrder(
             explode.input(), Set.copyOf(Lists.concat(values, List.of(explode.collection()))));
-    Ordered input =
-        partial.isTotal
-            ? partial
-            : stopsAtSort
-                ? appendHashKey(appendValueKeys(partial, values), explode.collection())
-                : numberTies(partial, explode.collection());
+    Ordered input = partial.isTotal ? partial : numberTies(partial, explode.collection());
     return new Ordered(
         explode.mapInputs(_ -> input.relation),
         Lists.concat(input.keys, List.of(SortKey.createAscending(explode.outputs().getFirst()))),
@@ -482,24 +392,19 @@ public final class RowOrders {
   }
 
   /** UNPIVOT gives the values of one input row together, in the order of its list. */
-  private Ordered orderProjections(Relation.Expand expand, Set<ColumnReference> values) {
-    if (expand.input().columns().isEmpty()) {
+  private Ordered orderProjections(Relation.Expand expand) {
+    List<ColumnReference> inputColumns = expand.input().columns();
+    if (inputColumns.isEmpty()) {
       return new Ordered(expand, List.of(), false);
     }
-    // An unread column may fail, so it must not become a key.
-    Set<ColumnReference> inputValues =
-        findColumns(
-            expand.projections().stream()
-                .flatMap(
-                    projection ->
-                        IntStream.range(0, projection.size())
-                            .filter(
-                                index ->
-                                    !stopsAtSort || values.contains(expand.columns().get(index)))
-                            .mapToObj(projection::get)));
-    Ordered partial = deriveOrder(expand.input(), inputValues);
+    Ordered partial = deriveOrder(expand.input(), findColumns(expand.streamExpressions()));
+    // A computed column that no reader uses may fail.
+    allocator.getSharedDefinitions().requireSourceColumns(expand.input());
+    List<ColumnReference> sources = SourceColumns.listColumns(expand.input());
     Ordered input =
-        stopsAtSort ? appendValueKeys(partial, inputValues) : numberTies(partial, expand);
+        partial.isTotal
+            ? partial
+            : numberTies(partial, (sources.isEmpty() ? inputColumns : sources).getLast());
     List<ColumnReference> addedKeys =
         Lists.filter(
             Lists.map(SortKey.removeRedundantKeys(input.keys), SortKey::column),
@@ -519,35 +424,6 @@ public final class RowOrders {
             projections),
         Lists.concat(input.keys, List.of(SortKey.createAscending(number))),
         true);
-  }
-
-  /** Breaks the ties of {@code input} by those of its columns that are in {@code values}. */
-  private static Ordered appendValueKeys(Ordered input, Set<ColumnReference> values) {
-    List<ColumnReference> columns = Lists.filter(input.relation.columns(), values::contains);
-    return new Ordered(
-        input.relation,
-        Lists.concat(input.keys, Lists.map(columns, SortKey::createAscending)),
-        input.isTotal);
-  }
-
-  /** {@code collection} itself as a key would be copied for each of its elements. */
-  private Ordered appendHashKey(Ordered input, ColumnReference collection) {
-    Map<ColumnReference, Expression> hashes = new LinkedHashMap<>();
-    ColumnReference hash =
-        allocator.assignColumn(createCall(ScalarFunction.XXHASH64, collection), hashes);
-    return new Ordered(
-        Project.appendColumns(input.relation, hashes),
-        Lists.concat(input.keys, List.of(SortKey.createAscending(hash))),
-        input.isTotal);
-  }
-
-  private Ordered numberTies(Ordered input, Relation.Expand expand) {
-    // A computed column that no reader uses may fail.
-    allocator.getSharedDefinitions().requireSourceColumns(expand.input());
-    List<ColumnReference> sources = SourceColumns.listColumns(expand.input());
-    return input.isTotal
-        ? input
-        : numberTies(input, (sources.isEmpty() ? expand.input().columns() : sources).getLast());
   }
 
   /** Numbers the rows within partitions, by the group keys if possible, which saves a shuffle. */

@@ -57,7 +57,7 @@ public final class SourceColumns {
   }
 
   /** Recognizes the join of a scalar subquery. */
-  static boolean looksUpOneGroup(Join join) {
+  private static boolean looksUpOneGroup(Join join) {
     Map<ColumnReference, Expression> renames =
         join.right() instanceof Project project ? project.assignments() : Map.of();
     Relation right = join.right() instanceof Project project ? project.input() : join.right();

@@ -43,8 +43,7 @@ public final class UnusedOrders {
         removesSorts
             || isSort
             || (relation instanceof Relation.Join join
-                && !RowOrders.isLateralProjection(join.right())
-                && !RowOrders.preservesSort(join));
+                && !RowOrders.isLateralProjection(join.right()));
     return relation.mapInputs(input -> removeOrders(input, read, removesInputSorts));
   }
 }

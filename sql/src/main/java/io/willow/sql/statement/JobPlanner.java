@@ -174,8 +174,7 @@ final class JobPlanner {
         List.of());
   }
 
-  JobPlan planResult(BoundQuery bound) {
-    BoundQuery query = bound.applyExpandedOrder(allocator);
+  JobPlan planResult(BoundQuery query) {
     TimestampParameters.recordFlow(flow -> flow.addInstantUses(listValues(query)));
     boolean printsUtc = EvaluationMode.UTC.equals(context.getParameters().get(RESULT_TIME_ZONE));
     boolean hasNumericTimes = context.getParameters().containsKey(SqlPlanner.NUMERIC_TIMES);

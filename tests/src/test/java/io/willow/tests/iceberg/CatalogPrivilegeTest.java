@@ -377,9 +377,12 @@ class CatalogPrivilegeTest extends IcebergFixture {
   }
 
   @Test
-  @ExpectedToFail("A table that never loads would otherwise stop the creations in every database")
+  @ExpectedToFail(
+      value = "A table that never loads would otherwise stop the creations in every database",
+      withExceptions = AssertionError.class)
   void emptyDefaultLocationWaitsForATableInAnotherDatabase() {
-    execute("CREATE DATABASE lake.distant");
+    // The catalog has the namespace only once it has a table.
+    execute("CREATE DATABASE lake.distant", "CREATE TABLE lake.distant.first (n INT)");
     assertDefaultLocationIsDenied("distant", "overlapped");
   }
 

@@ -531,7 +531,10 @@ class RaftNodeTest {
                       voters ->
                           voters.getPeersCount() > previousIds.size()
                               && voters.getOldPeersCount() == 0));
-          return peerId.equals(addedId) && !append.getInitializing();
+          // This also holds for a request that is still in flight when "a" has stopped.
+          return peerId.equals(addedId)
+              && append.getServerRequest().getRequestorId().toStringUtf8().equals("a")
+              && !append.getInitializing();
         };
     startedIds.add(addedId);
     startMember(addedId, addedId);
@@ -544,7 +547,6 @@ class RaftNodeTest {
         });
     stopMember("a");
     onlyCandidateId = null;
-    isDropped = (_, _) -> false;
 
     waitUntil(
         () ->

@@ -44,3 +44,15 @@ Found by a model that did not write the code (v4-lake-5).
 - **Fix:** A location that a table has only through partitions that the run adds is locked by the jobs that may use their rows, and by the `ADD PARTITION` that names it. The submission takes 6.4 s.
 - **Tests:** `JobOrderingTest.backfillLocksOnlyTheLocationsOfEachJobsPartition` and `tableLocationStaysLockedIfAPartitionHasItToo`.
 - **Open:** Every job still locks the locations of earlier runs' unfinished jobs, since their locks do not tell a partition's location from the table's. A statement on the whole table, such as `MSCK REPAIR` or `DROP PARTITION`, locks all that were added before it.
+
+## A partition at or above its table's directory
+
+Found by a model that did not write the code (v5-lake-1).
+
+- **Symptom:** A run overwrote such a partition, and then inserted into another. Both jobs committed, and the inserted rows were gone.
+- **Cause:** The overwrite deletes every default directory, but was ordered only with relocated partitions. The table's own directory never got an alias, and neither did a parent that the run added.
+- **Fix:** The overwrite also locks an alias of the table's directory, which conflicts with every job of the table. `NameDefinitions.rootLocations` tells that directory from those of added partitions, so other tables keep their locks.
+- **Rejected:** Comparing with all of a table's locations. They include those of added partitions, so a backfill would be serial.
+- **Test:** `overwriteOfAPartitionThatContainsItsTableOrdersAllPartitions`.
+- **Cost:** Such an overwrite runs alone in its table, and its failure skips the table's later jobs. A run that computes its input, in a later file, from another partition of the table can now be a dependency cycle.
+- **Open:** A directory that an unfinished job of an earlier run gives an existing table, by `SET LOCATION`, a rename or a replacement, is not known as the table's own. This follows from the code and was not reproduced.

@@ -454,6 +454,35 @@ class HiveMetastoreTest extends SparkMetastoreFixture {
     assertAdditionIsOrdered("extended", "(p=4) LOCATION '" + directory + "/extended_4'", 2, 3);
   }
 
+  /** The overwrite would delete the directory of partition 2, so its failure skips that insert. */
+  @ParameterizedTest
+  @CsvSource({
+    "root_existing, '', 2",
+    "root_added, '', 1",
+    "root_created, '', 0",
+    "parent_existing, /inner, 2",
+    "parent_added, /inner, 1",
+    "parent_created, /inner, 0"
+  })
+  void overwriteOfAPartitionThatContainsItsTableOrdersAllPartitions(
+      String table, String tableSuffix, int earlierStatementCount) {
+    List<String> statements =
+        List.of(
+            "CREATE TABLE %s (a BIGINT, p INT) USING parquet PARTITIONED BY (p) LOCATION '%s'"
+                .formatted(table, directory.resolve(table + tableSuffix)),
+            "ALTER TABLE %s ADD PARTITION (p=1) LOCATION '%s'"
+                .formatted(table, directory.resolve(table)),
+            "INSERT OVERWRITE " + table + " PARTITION (p=1) SELECT id / 0 FROM range(1)",
+            "INSERT INTO " + table + " PARTITION (p=2) VALUES (2)");
+    statements.subList(0, earlierStatementCount).forEach(statement -> execute(statement));
+
+    String runId = cluster.submitJobs(statements.subList(earlierStatementCount, statements.size()));
+
+    assertThat(cluster.awaitRun(runId).jobs())
+        .extracting(job -> job.state())
+        .endsWith(JobState.FAILED, JobState.SKIPPED);
+  }
+
   /** The second run finds the partitions in the metastore too. */
   @ParameterizedTest
   @CsvSource({

@@ -61,6 +61,9 @@ public final class NameDefinitions {
   /** Those of a table's {@link #locations} that it has only for partitions that this run adds. */
   private final Map<String, Set<String>> partitionOnlyLocations = new HashMap<>();
 
+  /** Those of a table's {@link #locations} that are its own, and not only a partition's. */
+  private final Map<String, List<String>> rootLocations = new HashMap<>();
+
   /** The {@link DatabaseTargets#findCreateTarget targets} of the databases that do not exist. */
   private final Set<String> missingDatabases = new HashSet<>();
 
@@ -101,6 +104,7 @@ public final class NameDefinitions {
     copy.partitionFinders.putAll(partitionFinders);
     copy.addedPartitions.putAll(addedPartitions);
     copy.partitionOnlyLocations.putAll(partitionOnlyLocations);
+    copy.rootLocations.putAll(rootLocations);
     copy.warehouseLocations.putAll(warehouseLocations);
     copy.missingDatabases.addAll(missingDatabases);
     copy.partitionLocks = partitionLocks;
@@ -110,6 +114,9 @@ public final class NameDefinitions {
   public void defineExternalName(String name, ExternalEntry entry) {
     managedLocations.put(name, entry.managedLocation());
     warehouseLocations.put(name, entry.warehouseLocation());
+    if (!entry.locations().isEmpty()) {
+      rootLocations.put(name, entry.locations());
+    }
     if (entry.ownership() != Ownership.MANAGED) {
       unmovedLocations.addAll(entry.locations());
     }
@@ -126,7 +133,19 @@ public final class NameDefinitions {
 
   /** {@code partitions} are those that queued jobs add to the table {@code name}. */
   public void defineAddedPartitions(String name, List<RelocatedPartition> partitions) {
-    addedPartitions.put(name, locatePartitions(name, partitions));
+    List<RelocatedPartition> located = locatePartitions(name, partitions);
+    addedPartitions.put(name, located);
+    if (!rootLocations.containsKey(name)) {
+      // A queued job may create the table. If partitions have all locations, one has the table's.
+      List<String> all = locations.getOrDefault(name, List.of());
+      Set<String> added =
+          located.stream().map(RelocatedPartition::location).collect(Collectors.toSet());
+      List<String> others =
+          all.stream()
+              .filter(location -> added.isEmpty() || !added.contains(resolveLocation(location)))
+              .toList();
+      rootLocations.put(name, others.isEmpty() ? all : others);
+    }
   }
 
   /**
@@ -258,16 +277,17 @@ public final class NameDefinitions {
 
   /** A query waits for no writer, so it needs no request for the locations of partitions. */
   public JobSpec addQueryLocks(JobSpec query) {
-    return deriveLocks(query, TargetFiles.NONE, /* mayWriteRelocatedPartition= */ false);
+    return deriveLocks(query, TargetFiles.NONE, /* mayWriteRelocatedPartition= */ false, /* keepsRows= */ true);
   }
 
   /** Returns a job that is not part of a run with its indirect locks. */
   public JobSpec addLocks(JobSpec job, TargetFiles files) {
-    JobSpec locked = deriveLocks(job, files, /* mayWriteRelocatedPartition= */ true);
+    boolean keepsRows = job.locks().keepsRows();
+    JobSpec locked = deriveLocks(job, files, /* mayWriteRelocatedPartition= */ true, keepsRows);
     if (!partitionLocks.loadRequestedScopes()) {
       return locked;
     }
-    locked = deriveLocks(job, files, /* mayWriteRelocatedPartition= */ true);
+    locked = deriveLocks(job, files, /* mayWriteRelocatedPartition= */ true, keepsRows);
     return locked.withLocationLocks(
         Stream.concat(locked.locks().locations().stream(), createCoveringLocks(locked).stream())
             .toList());
@@ -281,6 +301,8 @@ public final class NameDefinitions {
                     streamAddedLocations(job.target()))
                 .toList()
             : listTargetLocations(job, files);
+    List<String> roots = findRootLocations(job, files, targetLocations);
+    job.listTargets().forEach(target -> rootLocations.put(target, roots));
     Set<String> partitionOnly = findPartitionOnlyLocations(job, files);
     job.listTargets().forEach(target -> partitionOnlyLocations.put(target, partitionOnly));
     job.listTargets().forEach(target -> locations.put(target, targetLocations));
@@ -306,6 +328,22 @@ public final class NameDefinitions {
       // CREATE DATABASE IF NOT EXISTS does not move a database that exists.
       locateDatabase(target, files.locations().stream().findFirst().orElse(null));
     }
+  }
+
+  /** Returns those of {@code targetLocations} that are {@link #rootLocations} after {@code job}. */
+  private List<String> findRootLocations(
+      JobSpec job, TargetFiles files, List<String> targetLocations) {
+    List<String> earlierRoots = rootLocations.getOrDefault(job.target(), List.of());
+    if (!files.keepsLocations()) {
+      return targetLocations;
+    }
+    if (!files.addedPartitions().isEmpty()) {
+      return earlierRoots;
+    }
+    Set<String> earlierLocations = Set.copyOf(locations.getOrDefault(job.target(), List.of()));
+    return targetLocations.stream()
+        .filter(location -> earlierRoots.contains(location) || !earlierLocations.contains(location))
+        .toList();
   }
 
   /** Returns the {@link #partitionOnlyLocations} of the target after {@code job}. */
@@ -394,8 +432,11 @@ public final class NameDefinitions {
         && locations.getOrDefault(job.target(), List.of()).contains(location);
   }
 
-  /** Returns {@code job} with the exact locks of the names that it reaches. */
-  JobSpec deriveLocks(JobSpec job, TargetFiles files, boolean mayWriteRelocatedPartition) {
+  /**
+   * Returns {@code job} with the exact locks of the names that it reaches. Unlike the flag in its
+   * locks, {@code keepsRows} is false for an overwrite that may be dynamic.
+   */
+  JobSpec deriveLocks(JobSpec job, TargetFiles files, boolean mayWriteRelocatedPartition, boolean keepsRows) {
     JobSpec expanded = job.expandViews(name -> viewInputs.getOrDefault(name, List.of()));
     Set<LocationLock> locks = new LinkedHashSet<>();
     for (String input : expanded.inputs()) {
@@ -422,6 +463,9 @@ public final class NameDefinitions {
                 : List.of();
         locks.addAll(addAliasLocks(target, relocated));
         locks.addAll(createSharingLocks(target, writtenRows, relocated));
+        if (mayWriteRelocatedPartition && !keepsRows) {
+          locks.addAll(createRootLocks(target, writtenRows, relocated));
+        }
       } else if ((changesManagedFiles && files.managedEffect() == ManagedEffect.DELETE)
           || purgesFiles(job, files)) {
         locks.addAll(createPartitionLocks(target, writtenRows, true).exactLocks());
@@ -471,13 +515,8 @@ public final class NameDefinitions {
       return List.of();
     }
     Set<String> directories = resolveLocations(table);
-    return Stream.concat(
-            relocated.stream()
-                .filter(lock -> !needsAlias(lock, directories))
-                .map(LocationLock::location),
-            addedPartitions.getOrDefault(table, List.of()).stream()
-                .filter(partition -> partition.rows().mayOverlap(rows))
-                .map(RelocatedPartition::location))
+    return streamWrittenLocations(
+            table, rows, relocated.stream().filter(lock -> !needsAlias(lock, directories)))
         .distinct()
         .map(location -> findOverlappingPartitions(table, location))
         .filter(
@@ -489,6 +528,34 @@ public final class NameDefinitions {
                 PartitionLocks.createRowAlias(
                     resolveLocation(partition.location()), partition.rows()))
         .toList();
+  }
+
+  /**
+   * An overwrite of a partition at or above its table's directory deletes the default directories
+   * of all others. Returns an alias of that directory, which conflicts with every job of the table.
+   */
+  private List<LocationLock> createRootLocks(
+      String table, RowScope rows, List<LocationLock> relocated) {
+    List<String> writtenPrefixes =
+        streamWrittenLocations(table, rows, relocated.stream())
+            .map(location -> location.endsWith("/") ? location : location + "/")
+            .toList();
+    return rootLocations.getOrDefault(table, List.of()).stream()
+        .filter(FileStores::isLocation)
+        .map(this::resolveLocation)
+        .filter(root -> writtenPrefixes.stream().anyMatch((root + "/")::startsWith))
+        .map(root -> PartitionLocks.createAlias(new LocationLock(table, root, /* isWrite= */ true)))
+        .toList();
+  }
+
+  /** Returns the locations of {@code relocated}, and of the added partitions with {@code rows}. */
+  private Stream<String> streamWrittenLocations(
+      String table, RowScope rows, Stream<LocationLock> relocated) {
+    return Stream.concat(
+        relocated.map(LocationLock::location),
+        addedPartitions.getOrDefault(table, List.of()).stream()
+            .filter(partition -> partition.rows().mayOverlap(rows))
+            .map(RelocatedPartition::location));
   }
 
   private List<RelocatedPartition> findOverlappingPartitions(String table, String location) {

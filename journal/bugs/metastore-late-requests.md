@@ -87,3 +87,12 @@ Found by a model that did not write the code (v4-lake-6).
 - **Rejected:** Applying the steps first. If the files were then rolled back, an overwrite would have dropped partitions for nothing.
 - **Test:** `MetastoreUpdatesTest.cancellationAbandonsNoFileCommitThatAddsPartitions`.
 - **Cost:** Such a job ends only once the quota has room, even if it is cancelled.
+
+## Open: a refused `_SUCCESS` blocks a table's queries
+
+Found by a model that did not write the code (v5-lake-2).
+
+- **Symptom:** An HDFS name quota filled after an insert into an existing and a new partition had published its files. The job retried until the quota had room, even if cancelled. Queries of those partitions waited 151 s and failed. No row was lost or wrong.
+- **Cause:** `DirectoryWrite.finishCommit` writes the marker before `FileCommit.applyPlan` registers the partitions, and queries are excluded until the job ends.
+- **Not fixed:** No fix was tried. Omitting the marker would commit a job for which schedulers wait forever. Writing it last helps only if the exclusion can end before the job does.
+- **Test:** `DirectoryWriteTest.refusedSuccessMarkerDoesNotBlockRecovery` is expected to fail. It shows the cause in the connector, without a metastore.

@@ -559,6 +559,23 @@ class DirectoryWriteTest {
     assertThat(readFiles(root)).containsExactlyInAnyOrder("o", "p", "q", "x", "y");
   }
 
+  /** A metastore's partitions are registered, and its queries resume, only after this recovery. */
+  @Test
+  @ExpectedToFail(
+      value = "Recovery requires the _SUCCESS marker",
+      withExceptions = WillowException.class)
+  void refusedSuccessMarkerDoesNotBlockRecovery() throws IOException {
+    FileStore store = ExternalStorage.ofDirectory(root);
+    Driver driver = new Driver();
+    insertFiles(store, "job", driver);
+    Files.delete(root.resolve("_SUCCESS"));
+
+    assertThat(
+            DirectoryWrite.recoverCommit(
+                refuseFiles(store, ".*/_SUCCESS"), driver.intent, createJob("job"), driver))
+        .isTrue();
+  }
+
   private void insertFiles(FileStore store, String id, Driver driver) throws IOException {
     Schema schema = Schema.of(new Field("c", DataType.VARCHAR));
     TableSpec spec = new TableSpec(schema, List.of(), "parquet", root.toString(), Map.of(), true);
@@ -574,13 +591,17 @@ class DirectoryWriteTest {
   }
 
   private static FileStore refuseLogEntries(FileStore store, String suffixPattern) {
+    return refuseFiles(store, ".*/log/\\d+\\." + suffixPattern);
+  }
+
+  private static FileStore refuseFiles(FileStore store, String locationPattern) {
     return (FileStore)
         Proxy.newProxyInstance(
             FileStore.class.getClassLoader(),
             new Class<?>[] {FileStore.class},
             (_, method, arguments) -> {
               if (method.getName().equals("writeIfAbsent")
-                  && arguments[0].toString().matches(".*/log/\\d+\\." + suffixPattern)) {
+                  && arguments[0].toString().matches(locationPattern)) {
                 throw new WillowException(ErrorCode.LIMIT_EXCEEDED, "The log is full");
               }
               try {

@@ -262,7 +262,9 @@ public final class JobOrdering {
       // A job on a cycle keeps its read locks, because they may show that the cycle is false.
       JobSpec job = node.createSpec(node.summary.inputs());
       TargetFiles files = node.summary.targetFiles();
-      JobSpec locked = definitions.deriveLocks(job, files, node.mayWriteRelocatedPartition(), node.summary.keepsRows());
+      JobSpec locked =
+          definitions.deriveLocks(
+              job, files, node.mayWriteRelocatedPartition(), node.summary.keepsRows());
       lockBytes += LockPool.estimateQueueBytes(locked);
       JobLockLimit.checkRunFits(lockBytes);
       node.coveringLocks = definitions.createCoveringLocks(locked);

@@ -277,7 +277,8 @@ public final class NameDefinitions {
 
   /** A query waits for no writer, so it needs no request for the locations of partitions. */
   public JobSpec addQueryLocks(JobSpec query) {
-    return deriveLocks(query, TargetFiles.NONE, /* mayWriteRelocatedPartition= */ false, /* keepsRows= */ true);
+    return deriveLocks(
+        query, TargetFiles.NONE, /* mayWriteRelocatedPartition= */ false, /* keepsRows= */ true);
   }
 
   /** Returns a job that is not part of a run with its indirect locks. */
@@ -436,7 +437,8 @@ public final class NameDefinitions {
    * Returns {@code job} with the exact locks of the names that it reaches. Unlike the flag in its
    * locks, {@code keepsRows} is false for an overwrite that may be dynamic.
    */
-  JobSpec deriveLocks(JobSpec job, TargetFiles files, boolean mayWriteRelocatedPartition, boolean keepsRows) {
+  JobSpec deriveLocks(
+      JobSpec job, TargetFiles files, boolean mayWriteRelocatedPartition, boolean keepsRows) {
     JobSpec expanded = job.expandViews(name -> viewInputs.getOrDefault(name, List.of()));
     Set<LocationLock> locks = new LinkedHashSet<>();
     for (String input : expanded.inputs()) {

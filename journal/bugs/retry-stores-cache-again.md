@@ -55,3 +55,30 @@ Found by a model that did not write the code. All three were regressions.
 - **Cost:** A filtered cache and a later append, overwrite or `TRUNCATE` of the whole table now refuse the retry, although the stored rows may be right. The locks cannot tell a dynamic overwrite from a static one. A finished check is recognized by the end of its text, so removing its statement is still refused if that text exceeds 512 characters (`CachedViewTest.retryRemovesARenameAfterLongSettings`, expected to fail).
 - **Open:** If the locks cannot express the view's filter, any write to its table keeps the rows, and the retry misses a repair from outside the run. Test: `CachedViewTest.retrySeesARepairBesideAWriteThatTheCachedFilterExcludes`, expected to fail.
 - **Test:** `CachedViewTest.retryKeepsTheRowsOfACacheOnlyAfterAWriteToThem`, `retryAddsOrRemovesARenameWithItsCheck` and `RetrySelectionTest.refusesToStoreACacheAgainAfterAWriterWithoutRecordedLocations`.
+
+## Edited retries that lost a batch
+
+Found by a model that did not write the code. In each case another file had overwritten the source, and the retry silently cached and committed the new rows. The previous release did so too.
+
+| Edit | Cause | Test in `RunRetryTest` |
+|---|---|---|
+| The query names the same files by a glob, a table or a path | `mayStoreSameView` compared names | `cacheOfOverwrittenFilesUnderAnotherNameIsRefused` |
+| The file is renamed, and its statements change | Only the stored jobs of the same file key counted | `cacheOfOverwrittenRowsInARenamedFileIsRefused` |
+| One attempt omits the reader and commits another statement, and the next restores it | A stored job before the file's last commit counted as obsolete | `cacheOfOverwrittenRowsForAPostponedReaderIsRefused` |
+
+- **Fix:** `listOrphanedJobs` lists the stored jobs that the retry no longer has. If one later statement may have written a source of both an orphan and a remaining cache job, the existing refusals apply. No retry keeps or computes other rows than before.
+- **First attempt:** Recognizing an orphan by its hash alone missed the third case, because all jobs of one view have the same hash.
+- **Cost:** A retry that removes a file with a cached view of an overwritten table, and adds an unrelated file that caches that table, is refused.
+- **Open:** A cached view that moves into another file with cache jobs of its own is not recognized. This is from reading the code, and has no test.
+
+## Open: metadata statements, second readers and DataFrame views
+
+Found by a model that did not write the code. All are regressions, and each test is expected to fail.
+
+| Symptom | Cause | Test |
+|---|---|---|
+| Another file runs `CREATE TABLE IF NOT EXISTS`, `SET TBLPROPERTIES`, `MSCK REPAIR` or `ADD PARTITION` on the source. After a repair, the retry commits the old rows | `listEffects` counts every job with that target as a write of rows. The row scope and `keepsRows` do not separate these statements from appends, so a refusal would also affect retries that are right | `RunRetryTest.retrySeesARepairAfterAMetadataStatement` |
+| A committed job has read a filtered cache, and another file overwrites the source dynamically. The retry of a second reader is refused | The first reader's write adds a second cache job, which has no committed reader | `RunRetryTest.retryKeepsAFilteredCacheThatACommittedJobHasRead` |
+| `REFRESH TABLE` of a DataFrame's view leaves the caches of its table outdated | `frameInputsByView` stores a name, which is resolved at the refresh, and `formatRepeatedInput` does not follow a SQL relation | `PythonFunctionTest.refreshOfADataFrameViewRenewsTheCachesOfItsTable` |
+
+No fix was attempted for these three.

@@ -342,6 +342,15 @@ class KnownIssueTest(SessionTest):
         self.spark.sql("REFRESH TABLE all_columns")
         self.assertEqual(cached.count(), 2)
 
+    def check_refresh_of_a_view_of_a_sql_relation(self) -> None:
+        self.spark.sql(f"CREATE TABLE {self.table} USING parquet LOCATION '{self.path}' AS SELECT 1 AS id")
+        self.spark.sql(f"SELECT * FROM {self.table}").createTempView("sql_relation")
+        cached = self.spark.table(self.table).where("id > 0").cache()
+        cached.count()
+        shutil.copy(next(Path(self.path).glob("[!.]*.parquet")), f"{self.path}/extra.parquet")
+        self.spark.sql("REFRESH TABLE sql_relation")
+        self.assertEqual(cached.count(), 2)
+
     def check_metrics_below_a_cache(self) -> None:
         self.spark.range(1).write.parquet(self.path)
         cached = self.spark.read.parquet(self.path).observe("metrics", F.count("id")).cache()

@@ -21,10 +21,20 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Which statements a retry runs, when files share names and statements. */
 class RunRetryTest {
+  /** Orders the cache job that follows it before another file's writer. */
+  private static final String LOAD = "INSERT INTO t VALUES (10, 1);";
+
+  private static final String CACHE = "CACHE TABLE c AS SELECT amount FROM t;";
+  private static final String READER = "INSERT INTO report SELECT sum(amount) FROM c;";
+  private static final String FAILING_READER = READER.replace("amount", "misspelled");
+  private static final String OVERWRITE = "INSERT OVERWRITE t PARTITION (day = 1) VALUES (7);";
+
   private final TestCluster cluster = TestCluster.getShared();
   private final String runId = UUID.randomUUID().toString();
   private final String database = "retry_" + runId.replace("-", "");
@@ -113,6 +123,83 @@ class RunRetryTest {
     runAttempt(drop, "SELECT missing");
     assertThatThrownBy(() -> runAttempt("CREATE TABLE totals (v INT); " + drop, "SELECT 1"))
         .hasMessageContaining("another writer");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "parquet.`@/day=1`, parquet.`@/day=1/*.parquet`",
+    "parquet.`@/day=1`, t",
+    "t, parquet.`@/day=1`"
+  })
+  void cacheOfOverwrittenFilesUnderAnotherNameIsRefused(String firstSource, String secondSource) {
+    String location = createSourceAndReport();
+    String script = LOAD + "CACHE TABLE c AS SELECT amount FROM %s;";
+    runAttempt(script.formatted(firstSource.replace("@", location)) + FAILING_READER, OVERWRITE);
+    assertThatThrownBy(
+            () ->
+                runAttempt(
+                    script.formatted(secondSource.replace("@", location)) + READER, OVERWRITE))
+        .hasMessageContaining("cached view");
+  }
+
+  @Test
+  void cacheOfOverwrittenRowsInARenamedFileIsRefused() {
+    createSourceAndReport();
+    runAttempt(LOAD + CACHE + FAILING_READER, OVERWRITE);
+    List<RunRequest.JobSource> sources =
+        List.of(createSource("corrected", CACHE + READER), createSource("file1", OVERWRITE));
+    assertThatThrownBy(() -> runAttempt(sources)).hasMessageContaining("cached view");
+  }
+
+  @Test
+  void cacheOfOverwrittenRowsForAPostponedReaderIsRefused() {
+    createSourceAndReport();
+    execute("CREATE TABLE audit (v INT)");
+    String start = LOAD + CACHE + "INSERT INTO t VALUES (0, 1);";
+    String audit = "INSERT INTO audit VALUES (1);";
+    runAttempt(start + FAILING_READER + audit, OVERWRITE, "TABLE absent");
+    runAttempt(start + audit, OVERWRITE, "TABLE absent");
+    assertThatThrownBy(() -> runAttempt(start + audit + READER, OVERWRITE, "SELECT 1"))
+        .hasMessageContaining("cached view");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Every job with the source as its target counts as a write of its rows",
+      withExceptions = AssertionError.class)
+  void retrySeesARepairAfterAMetadataStatement() {
+    createSourceAndReport();
+    String creation = "CREATE TABLE IF NOT EXISTS t (amount BIGINT, day INT)";
+    runAttempt(LOAD + CACHE + FAILING_READER, creation);
+    execute(OVERWRITE);
+    runAttempt(LOAD + CACHE + READER, creation);
+    assertThat(execute("TABLE report")).containsExactly(List.of("7"));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The job that finds the cached rows current has no committed reader",
+      withExceptions = ApiException.class)
+  void retryKeepsAFilteredCacheThatACommittedJobHasRead() {
+    createSourceAndReport();
+    execute("CREATE TABLE archive (amount BIGINT)");
+    String start =
+        LOAD + "CACHE TABLE c AS SELECT amount FROM t WHERE day = 1; INSERT INTO archive TABLE c;";
+    String writer =
+        "SET spark.sql.sources.partitionOverwriteMode=dynamic; INSERT OVERWRITE t VALUES (7, 1)";
+    runAttempt(start + FAILING_READER, writer);
+    runAttempt(start + READER, writer);
+    assertThat(execute("TABLE report")).containsExactly(List.of("10"));
+  }
+
+  /** Returns the location of the source table. */
+  private String createSourceAndReport() {
+    String location = cluster.getFilesDirectory().resolve(database).toString();
+    execute(
+        "CREATE TABLE t (amount BIGINT, day INT) USING parquet PARTITIONED BY (day) LOCATION '%s'"
+            .formatted(location));
+    execute("CREATE TABLE report (total BIGINT)");
+    return location;
   }
 
   /** A statement of the serial model, which keeps its identity while its file is edited. */

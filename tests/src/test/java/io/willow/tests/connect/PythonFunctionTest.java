@@ -90,6 +90,14 @@ class PythonFunctionTest {
     runCacheCheck("check_cache_of_many_files_after_older_ones");
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "REFRESH TABLE does not follow a view of a SQL relation",
+      withExceptions = AssertionError.class)
+  void refreshOfADataFrameViewRenewsTheCachesOfItsTable() throws IOException {
+    runCacheCheck("check_refresh_of_a_view_of_a_sql_relation");
+  }
+
   private static void runCacheCheck(String method) throws IOException {
     PySpark client = new PySpark(cluster);
     client.runProcess(

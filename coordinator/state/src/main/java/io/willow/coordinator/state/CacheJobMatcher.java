@@ -43,6 +43,11 @@ final class CacheJobMatcher {
 
   private final List<FinishedJob> committedJobs;
   private final Map<String, List<FinishedJob>> cacheJobsByFile;
+  private final Set<String> earlierCachingFiles;
+
+  /** The committed cache jobs of the files that the retry lacks. */
+  private final List<FinishedJob> removedFileJobs;
+
   private final boolean hasRunCommitted;
   private final List<JobSpec> jobs;
   private final Map<Integer, FinishedJob> statementsByIndex;
@@ -72,6 +77,18 @@ final class CacheJobMatcher {
         committedJobs.stream()
             .filter(job -> storesCache(job.spec()))
             .collect(Collectors.groupingBy(job -> getFileKey(job.spec())));
+    earlierCachingFiles =
+        finishedJobs.stream()
+            .map(FinishedJob::spec)
+            .filter(job -> job.origin() != null && storesCache(job))
+            .map(RetrySelection::getFileKey)
+            .collect(Collectors.toSet());
+    Set<String> fileKeys =
+        jobs.stream().map(RetrySelection::getFileKey).collect(Collectors.toSet());
+    removedFileJobs =
+        committedJobs.stream()
+            .filter(job -> storesCache(job.spec()) && !fileKeys.contains(getFileKey(job.spec())))
+            .toList();
     hasRunCommitted = finishedJobs.stream().allMatch(FinishedJob::isCommitted);
   }
 
@@ -104,6 +121,8 @@ final class CacheJobMatcher {
 
     Set<String> keptTables = new HashSet<>();
     committedIndexes.forEach(index -> keptTables.add(jobs.get(index).target()));
+    List<FinishedJob> orphanedJobs =
+        listOrphanedJobs(fileKey, indexes, committedIndexes, unmatchedJobs);
     for (int index : remainingIndexes) {
       if (isCheck(jobs.get(index))) {
         // A later job that has stored the rows has also resolved the pending writes.
@@ -121,13 +140,16 @@ final class CacheJobMatcher {
       long lastCommitId =
           committed.stream().map(statementsByIndex::get).mapToLong(FinishedJob::id).max().orElse(0);
       List<FinishedJob> replacedJobs =
-          unmatchedJobs.stream()
+          Stream.concat(
+                  unmatchedJobs.stream()
+                      // An earlier job for a table that the retry keeps is obsolete, or an orphan.
+                      .filter(
+                          stored ->
+                              stored.id() > lastCommitId
+                                  || !keptTables.contains(stored.spec().target()))
+                      .filter(stored -> mayStoreSameView(stored.spec(), jobs.get(index))),
+                  orphanedJobs.stream().filter(stored -> sharesWrittenSource(stored, index)))
               .filter(stored -> !isCheck(stored.spec()))
-              // An earlier job for a table that the retry keeps is one that it no longer needs.
-              .filter(
-                  stored ->
-                      stored.id() > lastCommitId || !keptTables.contains(stored.spec().target()))
-              .filter(stored -> mayStoreSameView(stored.spec(), jobs.get(index)))
               .toList();
       if (committed.stream().anyMatch(statement -> statement > index)
           || replacedJobs.stream().anyMatch(stored -> hasCommittedDependent(stored, index))) {
@@ -139,6 +161,77 @@ final class CacheJobMatcher {
       replacedJobs.forEach(stored -> checkWritesKnown(stored, index));
     }
     return committedIndexes;
+  }
+
+  /**
+   * Returns the committed cache jobs that an edit has removed or changed, and whose rows were still
+   * current for their file. A file that had no cache job may be a removed one under a new name.
+   */
+  private List<FinishedJob> listOrphanedJobs(
+      String fileKey,
+      List<Integer> indexes,
+      List<Integer> keptIndexes,
+      List<FinishedJob> unmatchedJobs) {
+    if (!earlierCachingFiles.contains(fileKey)) {
+      return removedFileJobs;
+    }
+    Set<Long> hashes =
+        indexes.stream().map(index -> getHash(jobs.get(index))).collect(Collectors.toSet());
+    return unmatchedJobs.stream()
+        .filter(
+            stored ->
+                !hashes.contains(getHash(stored.spec()))
+                    || followsKeptJobs(stored, indexes, keptIndexes))
+        .filter(stored -> !isSuperseded(stored))
+        .toList();
+  }
+
+  /** Returns whether a statement separates the kept jobs of its table from {@code stored}. */
+  private boolean followsKeptJobs(
+      FinishedJob stored, List<Integer> indexes, List<Integer> keptIndexes) {
+    int lastKeptIndex =
+        keptIndexes.stream()
+            .filter(index -> jobs.get(index).listTargets().equals(stored.spec().listTargets()))
+            .max(Integer::compare)
+            .orElse(Integer.MAX_VALUE);
+    return indexes.stream()
+        .filter(index -> index > lastKeptIndex)
+        .map(statementsByIndex::get)
+        .anyMatch(statement -> statement != null && statement.id() < stored.id());
+  }
+
+  /** Returns whether a later job of the same file has stored the view or written its source. */
+  private boolean isSuperseded(FinishedJob stored) {
+    JobSpec cache = stored.spec();
+    return committedJobs.stream()
+        .filter(later -> later.id() > stored.id())
+        .map(FinishedJob::spec)
+        .filter(later -> getFileKey(later).equals(getFileKey(cache)))
+        .anyMatch(
+            later ->
+                storesCache(later)
+                    ? !isCheck(later) && later.listTargets().equals(cache.listTargets())
+                    : mayWriteInput(later, cache));
+  }
+
+  /** Returns whether one later statement may have written a source of both jobs, by any name. */
+  private boolean sharesWrittenSource(FinishedJob stored, int cacheIndex) {
+    return streamLaterStatements(stored)
+        .anyMatch(
+            later ->
+                mayHaveWrittenInput(later, stored.spec())
+                    && mayHaveWrittenInput(later, jobs.get(cacheIndex)));
+  }
+
+  private boolean mayHaveWrittenInput(FinishedJob writer, JobSpec reader) {
+    return mayWriteInput(writer.spec(), reader)
+        || (findWrittenLocations(writer) instanceof List<String> locations
+            && locations.stream()
+                .anyMatch(
+                    location ->
+                        mayReadFiles(reader, new LocationLock("", location, true))
+                            || streamSources(reader)
+                                .anyMatch(input -> mayPathsOverlap(location, input))));
   }
 
   /** A check stores no rows, so a retry may add, remove or repeat it. */

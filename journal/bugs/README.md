@@ -11,6 +11,7 @@ One entry per bug: who found it, its cause, the fix, the test and the cost. The 
 - [One hung block device silences a worker](hung-device-stalls-reclaim.md)
 - [Iceberg writes fail after a fast clock is corrected](iceberg-fast-clock.md)
 - [The kernel kills a worker before it can replace its JVM](kernel-kills-worker-before-replacement.md)
+- [LIMIT ignores the order of its input (open)](limit-ignores-input-order.md)
 - [The loss of 1,000 workers stalls a coordinator](mass-worker-loss-stalls.md)
 - [A branch of a multi-insert read what an earlier branch had written](multi-insert-reads-own-rows.md)
 - [A path read of another partition closes a dependency cycle](path-read-false-cycle.md)
@@ -19,9 +20,11 @@ One entry per bug: who found it, its cause, the fix, the test and the cost. The 
 - [Queue shares are inexact on small clusters](queue-share-rounding.md)
 - [A drop or rename in a REST catalog takes two requests](rename-is-not-atomic.md)
 - [A started job fails at the row size limit](row-limit-fails-started-job.md)
+- [The plans of running jobs exhaust the leader's heap](running-plans-exhaust-heap.md)
 - [An S3 outage before a node's first reply failed jobs](s3-outage-before-first-reply.md)
 - [A join read partitions that its job had not locked](scan-outside-read-lock.md)
 - [A worker's heap limits how much it can spill](spill-limited-by-heap.md)
+- [A resumed worker created a renamed table's directory again](superseded-task-blocks-rename.md)
 - [A transient read error made intact copies unavailable for good](transient-read-error.md)
 - [The web UI shows false states and figures](web-ui-figures.md)
 
@@ -268,7 +271,6 @@ One entry per bug: who found it, its cause, the fix, the test and the cost. The 
 - [No snapshot could be written at feature level 8](level-8-snapshot-had-a-null-list.md)
 - [A JSON table LIKE a copy with an inherited DEFAULT refused its own rows](like-copy-refuses-own-rows.md)
 - [CREATE TABLE LIKE reordered the columns of an Iceberg table](like-reorders-columns.md)
-- [LIMIT ignored the order of its input](limit-ignores-input-order.md)
 - [A job that never started has no lineage event](lineage-omits-unstarted-jobs.md)
 - [A reader did not wait for the writer behind a linked partition](linked-partition-unordered.md)
 - [`run` omitted a file that is a link to another of its files](linked-script-omitted.md)
@@ -421,7 +423,6 @@ One entry per bug: who found it, its cause, the fix, the test and the cost. The 
 - [UPDATE and DELETE skipped rows](row-change-evaluated-twice.md)
 - [Row changes missed two conflicts](row-change-misses-conflicts.md)
 - [A run missed a view that was redefined while it was ordered](run-misses-concurrent-definition.md)
-- [The plans of running jobs exhausted the leader's heap](running-plans-exhaust-heap.md)
 - [A long script could not fail over](running-script-expires.md)
 - [A gateway's 404 counted as a deletion](s3-gateway-404.md)
 - [A gateway's page counted as an S3 reply](s3-gateway-page.md)
@@ -470,7 +471,6 @@ One entry per bug: who found it, its cause, the fix, the test and the cost. The 
 - [A stored view with decode changed its rows after the upgrade](stored-decode-view.md)
 - [A strict date bound used the wrong time zone](strict-bound-time-zone.md)
 - [A scan confused the struct field `u.id` with a column of that name](struct-field-or-dotted-column.md)
-- [A resumed worker created a renamed table's directory again](superseded-task-blocks-rename.md)
 - [The supervisor spoiled a restore](supervisor-during-restore.md)
 - [A failed request ended `cluster up --supervise`](supervisor-exits-after-failed-undrain.md)
 - [The supervisor used outdated settings](supervisor-keeps-old-settings.md)

@@ -68,7 +68,7 @@ The manual said that an unanswered `DROP PARTITION` deletes no file. In a manage
 
 ## Appends to different partitions waited for each other
 
-Found by a model that did not write the code (v4-lake-4).
+Found by a model that did not write the code.
 
 - **Symptom:** Eight clients each inserted into an existing and a new hour of their own day, while one read another day. In 30 s they committed 14 inserts, against 156 before commits excluded queries.
 - **Cause:** The exclusion covered every job of the table. A query waited for one writer, that one for an earlier writer, and that one for the query, until the timeout of 5 s. All but one writer then lost the directory's version and waited again.
@@ -79,7 +79,7 @@ Found by a model that did not write the code (v4-lake-4).
 
 ## A cancelled commit showed only its existing partitions
 
-Found by a model that did not write the code (v4-lake-6).
+Found by a model that did not write the code.
 
 - **Symptom:** An HDFS quota blocked an insert after its record, and the job was cancelled. Once the quota was raised, a query showed its rows in an existing partition but not in a new one.
 - **Cause:** The cancellation left the record to the directory's next user, which knows nothing of the metastore's steps.

@@ -37,7 +37,7 @@ Found by a model that did not write the code.
 
 ## A backfill with locations had quadratic locks
 
-Found by a model that did not write the code (v4-lake-5).
+Found by a model that did not write the code.
 
 - **Symptom:** Submitting 800 files, each with `ADD PARTITION ... LOCATION` and an insert of that day, took 37 to 51 s and stalled the coordinator.
 - **Cause:** An added partition's location became one of its table's, which every later job locked.

@@ -18,4 +18,16 @@ Found by a model that did not write the code (N47), in a review of two tests tha
 - **Rejected without a trial:** Ageing every rank. Jobs of one night wait for minutes by design, and would all hold memory at once.
 - **Test:** `QueryIsolationTest.appendLeavesAPlannedQueryRunning` and `PlannerLoadTest.fileQueryOfALongDeleteDelaysNoOtherLongStatement` submit ordinary jobs again.
   `RunControlTest.ordinaryJobCommitsBesideAnEndlessJobOfAHigherPriority`, `StarvationDetectorTest`, and `VictimSchedulingTest.laterTaskKeepsTheCoreForPartOfAQuantumDespiteWaits` and `queuedTaskStartsAlthoughShortTasksOfAHigherPriorityNeverEnd`.
-- **Cost:** Tasks of over a second leave up to a tenth of their cores to later jobs, and an urgent task can wait 0.1 s longer for one. Not measured on a night. A starved job progresses slowly: by one task in 5 s if no slot is free.
+- **Cost:** Tasks of over a second leave up to a tenth of their cores to later jobs, and an urgent task can wait 0.1 s longer for one. A starved job progresses slowly: by one task in 5 s if no slot is free.
+
+## Single nights are no slower
+
+32 otherwise idle but noisy cores, three alternating runs with new seeds and checked outputs: `speed.nights --size 0.1`, `memory.density --size-divisor 4` and `speed.latency`. Each night is one run, so the rules between runs do not apply.
+
+| | 353a5cc7 | 44a751f4 |
+|---|---|---|
+| nightly, s | 8.0, 7.7, 7.3 | 6.8, 6.7, 8.5 |
+| telemetry, s | 4.9, 5.1, 4.9 | 3.9, 4.0, 4.1 |
+| payments, s | 7.6, 6.7, 7.0 | 6.6, 6.0, 6.5 |
+| Density, s | 13.9, 15.5, 14.3 | 14.5, 13.2, 11.9 |
+| A small job, median and p99 in ms | 59, 45, 42; 90, 60, 60 | 41, 38, 40; 60, 70, 70 |

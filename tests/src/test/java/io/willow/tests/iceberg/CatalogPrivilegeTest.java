@@ -499,10 +499,15 @@ class CatalogPrivilegeTest extends IcebergFixture {
   }
 
   @Test
-  @ExpectedToFail(value = "A creation waits for the listing of every catalog", withExceptions = AssertionError.class)
+  @ExpectedToFail(
+      value = "A creation waits for the listing of every catalog",
+      withExceptions = AssertionError.class)
   void hangingListingDoesNotDelayCreation() throws Exception {
     TestUser user = createUser("CREATE ON DATABASE lake.db");
-    execute("CREATE DATABASE lake.hanging", "CREATE TABLE lake.hanging.first (n INT)", "CREATE TABLE lake.db.listing (n INT)");
+    execute(
+        "CREATE DATABASE lake.hanging",
+        "CREATE TABLE lake.hanging.first (n INT)",
+        "CREATE TABLE lake.db.listing (n INT)");
     CompletableFuture<Void> started = new CompletableFuture<>();
     CompletableFuture<Void> released = new CompletableFuture<>();
     server.interceptReads(

@@ -14,6 +14,7 @@ One entry per bug: who found it, its cause, the fix, the test and the cost. The 
 - [LIMIT ignores the order of its input (open)](limit-ignores-input-order.md)
 - [The loss of 1,000 workers stalls a coordinator](mass-worker-loss-stalls.md)
 - [A branch of a multi-insert read what an earlier branch had written](multi-insert-reads-own-rows.md)
+- [The failure of another partition's writer skips a job](other-partition-skips-job.md)
 - [A path read of another partition closes a dependency cycle](path-read-false-cycle.md)
 - [A leader without workers keeps its jobs while its followers pause repeatedly](paused-followers-keep-leader.md)
 - [A query fails beside a slow commit, or beside constant appends to two directories](query-fails-beside-commits.md)

@@ -256,6 +256,20 @@ class JobOrderingTest {
     assertThat(listErrorsOfPathReader("(SELECT 1)")).isEmpty();
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "A row change reads every partition of its source",
+      withExceptions = AssertionError.class)
+  void mergeLocksOnlyThePartitionThatItsSourceSelects() {
+    String source = "(SELECT v FROM input WHERE p = 0)";
+    JobSpec insert = orderFiles("INSERT INTO target SELECT * FROM " + source).getFirst();
+    JobSpec merge =
+        orderFiles("MERGE INTO target t USING " + source + " s ON t.v = s.v WHEN MATCHED THEN DELETE")
+            .getFirst();
+
+    assertThat(merge.locks().readScopes()).containsAllEntriesOf(insert.locks().readScopes());
+  }
+
   private static List<String> listErrorsOfPathReader(String partitionValue) {
     return listErrors(
         "CREATE TABLE r AS SELECT v FROM parquet.`/d` WHERE p = " + partitionValue,

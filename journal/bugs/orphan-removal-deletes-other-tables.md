@@ -18,4 +18,6 @@ Found by a model that did not write the code.
 - **Fix:** In both cases, everything in the location other than `data` and `metadata` is spared.
 - **Test:** `CatalogPrivilegeTest.orphanRemovalSparesATableThatWritesIntoTheSameDirectory`.
 - **Cost:** Orphans outside `data` and `metadata` stay while two tables share a directory.
-- **What remains:** A table that the catalog does not describe, and whose data path is at or below the cleaned table's `data`.
+- **What remains:** A table that the catalog does not describe, and whose data path is at or below the cleaned table's `data`. Found by reading, and reproduced by a model that did not write the code:
+  With status 403 or 500 for another engine's table that was never loaded, the removal succeeds and deletes that table's live data file. The file stays if the catalog describes the table. No fix was attempted.
+  Test: `CatalogPrivilegeTest.orphanRemovalSparesAnUndescribedTableBeneathItsDataDirectory`, expected to fail.

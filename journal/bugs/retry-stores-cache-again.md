@@ -69,7 +69,7 @@ Found by a model that did not write the code. In each case another file had over
 - **Fix:** `listOrphanedJobs` lists the stored jobs that the retry no longer has. If one later statement may have written a source of both an orphan and a remaining cache job, the existing refusals apply. No retry keeps or computes other rows than before.
 - **First attempt:** Recognizing an orphan by its hash alone missed the third case, because all jobs of one view have the same hash.
 - **Cost:** A retry that removes a file with a cached view of an overwritten table, and adds an unrelated file that caches that table, is refused.
-- **Open:** A cached view that moves into another file with cache jobs of its own is not recognized. This is from reading the code, and has no test.
+- **Open:** A cached view that moves into another file with cache jobs of its own is not recognized. `listOrphanedJobs` compares such a file only with its own stored jobs, so the retry is accepted and commits the overwritten source's new rows (7 instead of 10). With the view in its former file, the batch is kept. Found by reading, and reproduced by a model that did not write the code. No fix was attempted. Test: `RunRetryTest.cacheOfOverwrittenRowsThatMovesIntoACachingFileIsKeptOrRefused`, expected to fail.
 
 ## Open: metadata statements, second readers and DataFrame views
 

@@ -2,6 +2,7 @@ package io.willow.tests;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import io.willow.api.ApiException;
 import io.willow.api.RunRequest;
@@ -149,6 +150,28 @@ class RunRetryTest {
     List<RunRequest.JobSource> sources =
         List.of(createSource("corrected", CACHE + READER), createSource("file1", OVERWRITE));
     assertThatThrownBy(() -> runAttempt(sources)).hasMessageContaining("cached view");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A file that had cache jobs is compared only with its own stored jobs",
+      withExceptions = AssertionError.class)
+  void cacheOfOverwrittenRowsThatMovesIntoACachingFileIsKeptOrRefused() {
+    String otherCache = "CACHE TABLE other AS SELECT 1 AS v; TABLE other;";
+    try {
+      createSourceAndReport();
+      runAttempt(LOAD + CACHE + FAILING_READER, otherCache, OVERWRITE);
+
+      Throwable refusal =
+          catchThrowableOfType(
+              ApiException.class, () -> runAttempt(LOAD, otherCache + CACHE + READER, OVERWRITE));
+
+      assertThat(execute("TABLE report"))
+          .as("report after a retry with refusal=%s", refusal)
+          .isEqualTo(refusal == null ? List.of(List.of("10")) : List.of());
+    } finally {
+      cluster.queryRows("DROP DATABASE IF EXISTS " + database + " CASCADE");
+    }
   }
 
   @Test

@@ -23,6 +23,8 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.apache.iceberg.DataFile;
+import org.apache.iceberg.DataFiles;
+import org.apache.iceberg.Table;
 import org.apache.iceberg.catalog.Namespace;
 import org.apache.iceberg.catalog.TableIdentifier;
 import org.junit.jupiter.api.MethodOrderer;
@@ -496,6 +498,48 @@ class CatalogPrivilegeTest extends IcebergFixture {
     assertThat(listFiles(server.loadTable("inner_" + isRefused)))
         .hasSize(2)
         .allSatisfy(file -> assertThat(Path.of(file.location())).exists());
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Only the catalog has the data path of the other table",
+      withExceptions = AssertionError.class)
+  void orphanRemovalSparesAnUndescribedTableBeneathItsDataDirectory() throws IOException {
+    String table = "cleaned";
+    String other = "undescribed";
+    // The failure precedes the table, so that no listing can load its locations.
+    server.interceptReads(
+        "db." + other,
+        _ -> {
+          throw new RestCatalogServer.GatewayException(500);
+        });
+    try {
+      execute("CREATE TABLE lake.db." + table + " AS SELECT 1 AS n");
+      Table cleanedTable = server.loadTable(table);
+      DataFile sourceFile = listFiles(cleanedTable).getFirst();
+      Path dataPath = Files.createDirectory(Path.of(cleanedTable.location(), "data", other));
+      Path liveFile = Files.copy(Path.of(sourceFile.location()), dataPath.resolve("live.parquet"));
+      Files.setLastModifiedTime(liveFile, FileTime.fromMillis(0));
+      server
+          .getBackend()
+          .buildTable(TableIdentifier.of("db", other), cleanedTable.schema())
+          .withProperty("write.data.path", dataPath.toString())
+          .create()
+          .newAppend()
+          .appendFile(
+              DataFiles.builder(cleanedTable.spec())
+                  .copy(sourceFile)
+                  .withPath(liveFile.toString())
+                  .build())
+          .commit();
+
+      execute("CALL lake.system.remove_orphan_files(table => 'db." + table + "')");
+
+      assertThat(liveFile).as("the data file of db.%s", other).exists();
+    } finally {
+      server.interceptReads("db." + other, Supplier::get);
+      execute("DROP TABLE IF EXISTS lake.db." + other, "DROP TABLE IF EXISTS lake.db." + table);
+    }
   }
 
   @Test

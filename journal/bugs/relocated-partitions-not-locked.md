@@ -55,4 +55,6 @@ Found by a model that did not write the code (v5-lake-1).
 - **Rejected:** Comparing with all of a table's locations. They include those of added partitions, so a backfill would be serial.
 - **Test:** `overwriteOfAPartitionThatContainsItsTableOrdersAllPartitions`.
 - **Cost:** Such an overwrite runs alone in its table, and its failure skips the table's later jobs. A run that computes its input, in a later file, from another partition of the table can now be a dependency cycle.
-- **Open:** A directory that an unfinished job of an earlier run gives an existing table, by `SET LOCATION`, a rename or a replacement, is not known as the table's own. This follows from the code and was not reproduced.
+- **Open:** A directory that an unfinished job of an earlier run gives an existing table, by `SET LOCATION`, a rename or a replacement, is not known as the table's own. Found by reading, and reproduced by a model that did not write the code:
+  A queued run drops a metastore's table and creates it at another location. A second run adds a partition at that location, overwrites it from a delayed input, and inserts into another partition. The insert commits first, then the overwrite commits and deletes its rows. They stay if the table is created before the second submission.
+  A rename was not tried, and a metastore's directory table refuses `SET LOCATION`. No fix was attempted. Test: `HiveMetastoreTest.overwriteAtTheLocationThatAQueuedJobGivesItsTableKeepsALaterInsert`, expected to fail.

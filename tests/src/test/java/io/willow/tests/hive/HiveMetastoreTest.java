@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.trino.hive.thrift.metastore.Table;
 import io.willow.api.JobState;
+import io.willow.api.JobStatus;
+import io.willow.tests.TestCluster;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -481,6 +483,64 @@ class HiveMetastoreTest extends SparkMetastoreFixture {
     assertThat(cluster.awaitRun(runId).jobs())
         .extracting(job -> job.state())
         .endsWith(JobState.FAILED, JobState.SKIPPED);
+  }
+
+  /** The overwrite waits for its input, so the later insert commits first unless it is ordered. */
+  @Test
+  @ExpectedToFail(
+      value = "The directory that a queued job gives an existing table is not known as its own",
+      withExceptions = AssertionError.class)
+  void overwriteAtTheLocationThatAQueuedJobGivesItsTableKeepsALaterInsert() {
+    String columns = " (a BIGINT, p INT) USING parquet PARTITIONED BY (p)";
+    String location = " LOCATION '" + directory.resolve("requeued_second") + "'";
+    CompletableFuture<Void> dropReleased = new CompletableFuture<>();
+    CompletableFuture<Void> inputReleased = new CompletableFuture<>();
+    try {
+      execute(
+          "CREATE TABLE requeued%s LOCATION '%s'"
+              .formatted(columns, directory.resolve("requeued_first")),
+          "CREATE TABLE delayed_input" + columns);
+      proxy.setInterceptor(
+          request -> {
+            if (MetastoreFaultFixture.UPDATE.matcher(request.header().name).matches()) {
+              boolean isInput = new String(request.bytes(), UTF_8).contains("delayed_input");
+              (isInput ? inputReleased : dropReleased).join();
+            }
+            return proxy.forwardRequest(request);
+          });
+      var _ =
+          cluster.submitJobs(
+              List.of(
+                  "DROP TABLE requeued",
+                  "CREATE TABLE requeued" + columns + location,
+                  "INSERT INTO delayed_input VALUES (1, 1)"));
+      String runId =
+          cluster.submitJobs(
+              List.of(
+                  "ALTER TABLE requeued ADD PARTITION (p=1)" + location,
+                  "INSERT OVERWRITE requeued PARTITION (p=1) SELECT a FROM delayed_input",
+                  "INSERT INTO requeued PARTITION (p=2) VALUES (2)"));
+      dropReleased.complete(null);
+      TestCluster.waitUntil(
+          "the partition exists, and the insert has committed or waits for the overwrite",
+          () -> {
+            List<JobStatus> jobs = cluster.getClient().getRun(runId, 10).jobs();
+            return jobs.getFirst().state() == JobState.COMMITTED
+                && (jobs.getLast().state() == JobState.COMMITTED
+                    || String.valueOf(jobs.getLast().waitReason()).startsWith("Waiting for job"));
+          });
+      inputReleased.complete(null);
+      List<JobStatus> jobs = cluster.awaitRun(runId).jobs();
+
+      assertThat(queryRows("SELECT a FROM requeued WHERE p = 2"))
+          .as("partition 2 after jobs in %s", jobs.stream().map(JobStatus::state).toList())
+          .containsExactly("2");
+    } finally {
+      dropReleased.complete(null);
+      inputReleased.complete(null);
+      proxy.setInterceptor(proxy::forwardRequest);
+      execute("DROP TABLE IF EXISTS requeued", "DROP TABLE IF EXISTS delayed_input");
+    }
   }
 
   /** The second run finds the partitions in the metastore too. */

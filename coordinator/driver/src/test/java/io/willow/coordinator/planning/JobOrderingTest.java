@@ -264,7 +264,8 @@ class JobOrderingTest {
     String source = "(SELECT v FROM input WHERE p = 0)";
     JobSpec insert = orderFiles("INSERT INTO target SELECT * FROM " + source).getFirst();
     JobSpec merge =
-        orderFiles("MERGE INTO target t USING " + source + " s ON t.v = s.v WHEN MATCHED THEN DELETE")
+        orderFiles(
+                "MERGE INTO target t USING " + source + " s ON t.v = s.v WHEN MATCHED THEN DELETE")
             .getFirst();
 
     assertThat(merge.locks().readScopes()).containsAllEntriesOf(insert.locks().readScopes());
